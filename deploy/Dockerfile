@@ -1,4 +1,4 @@
-# An origin, a seeder or any other command. Build it in a folder that has the program `patchswarm`. docs/containers.md has the steps.
+# An origin, a seeder or any other command. Build it in a folder that has the program `patchswarm`. docs/guide/deploying.md has the steps.
 
 # Any image with glibc, libgcc and the web's root certificates will do.
 ARG BASE=gcr.io/distroless/cc-debian12

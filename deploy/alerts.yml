@@ -1,4 +1,4 @@
-# docs/launch-day.md says what to do about each.
+# docs/guide/launch-day.md says what to do about each.
 groups:
   - name: patchswarm
     rules:

@@ -4,11 +4,11 @@ Each entry records one decision: the problem and how we knew of it, the options 
 wrong. A design that lost is still in the history, at the commit that its entry names.
 
 **Start with [the decisions that stand today](decisions.md).** The other entries describe the system as it was when they were written, and
-one that a later entry has replaced says so at its top. [Earlier measurements](earlier-measurements.md) has the results of past builds.
+one that a later entry has replaced says so at its top. [Earlier measurements](earlier-measurements.md) and [measurements by build](measurements-by-build.md) have the results of past builds, and [sizing a launch](sizing-a-launch.md) the working behind the guide to capacity.
 
 [The bugs](bugs/README.md) have a folder and an index of their own.
 
-Older entries use some words that [the glossary](../docs/protocol/glossary.md) has since replaced.
+Older entries use some words that [the glossary](../docs/spec/README.md#glossary) has since replaced.
 
 | an older entry says | we now say |
 | --- | --- |
@@ -117,12 +117,15 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [The stampede at full size](the-stampede.md)
 - [20,000 players, and a launch at its real proportions](twenty-thousand.md)
 - [The stampede again, and 50,000 real peers](fifty-thousand.md)
+- [2,500 and 50,000 real players on a slower clock](fifty-thousand-on-a-slower-clock.md)
 - [A restarted seeder's proofs](a-restarted-seeders-proofs.md)
+- [A region that fails](a-region-that-fails.md)
 - [The pace and a million players, in the flow model](a-million-in-the-model.md)
 - [An origin under load](origin-under-load.md)
 - [One budget of work](one-budget-of-work.md)
 - [Why a starved player stopped uploading](a-starved-player.md)
 - [Tagging far ahead](tagging-far-ahead.md)
+- [Tag pages in a file](tag-pages-in-a-file.md)
 - [A seeder with 2,000 links](two-thousand-links.md)
 - [A cheaper seeder](a-cheaper-seeder.md)
 - [Mixing a series](mixing-a-series.md): a request's blocks by a fast transform, and what each pass over a payload costs
@@ -141,6 +144,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Pruning a store](pruning.md)
 - [Updating an installed game](updates.md)
 - [A shorter manual](a-shorter-manual.md)
+- [A manual for newcomers](a-manual-for-newcomers.md)
 - [A release as a folder of objects](a-folder-of-objects.md)
 - [A hotfix costs what it changes](a-hotfix-costs-what-it-changes.md)
 - [Guarding a release, and opening what users stored](guarding-a-release.md)
@@ -152,9 +156,12 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Ledgers in the swarm](ledgers-in-the-swarm.md)
 - [An install follows the ledger](an-install-follows-the-ledger.md)
 - [Installing at the speed of the disk](installing-at-the-speed-of-the-disk.md)
+- [One planner for an install, and a quick update in twice the time of `find`](one-planner.md)
 - [One hash of a pak, one layer for files, and what holds a download](one-hash-and-one-layer.md)
 - [The formats of a live game](formats-of-a-live-game.md), a design of which parts and the seal are still to build
 - [A library for any launcher](embedding.md)
+- [One call in C, Node and C#](bindings-for-one-call.md)
+- [One way in](one-way-in.md): one call, one progress figure, the CDN with no ticket, and sharing between updates
 - [How folders are laid out](how-folders-are-laid-out.md)
 - [When to turn to a web mirror](web-mirrors.md)
 - [Players first, and a pace](the-bill.md)
@@ -194,11 +201,13 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Checking pre-loads, lists of seeders and deadlines on real processes](checking-pre-loads-and-lists.md)
 - [Checking paced scans and graded shares on real processes](checking-scans-and-shares.md)
 - [Checking the features together](checking-the-features-together.md): one swarm, rollouts, `serve` and `prune` under faults
+- [Checking a studio, its launchers and a seeder's shards on real processes](checking-a-studio.md)
 - [Settling the promises](settling-the-promises.md)
 - [Tests that were made strict again](tests-made-strict-again.md)
 - [Failing each call, and cutting the power at each step](each-call.md)
 - [Do the tests guard the eleven rules?](the-eleven-rules.md)
 - [A specification that a stranger can follow](a-specification.md)
+- [A specification in plain words](a-specification-in-plain-words.md)
 - [Attackers](attackers.md)
 - [Circles of imports](import-circles.md)
 - [Judging a record](judging-a-record.md)
@@ -213,6 +222,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [A larger simulator](a-larger-simulator.md)
 - [Simulating the whole launch](simulating-the-whole-launch.md)
 - [The widest simulations](the-widest-simulations.md)
+- [A leaner simulator](a-leaner-simulator.md)
 - [Withdrawals in the simulator](simulating-withdrawals.md)
 - [NATs in the simulator and the flow model](simulating-nats.md)
 - [Charging simulated peers for processor time](charging-for-processor-time.md)

@@ -1,6 +1,6 @@
 # A game on a CDN alone
 
-A studio that tries the patcher has a bucket and no server. So a game may have [no origins](../docs/store.md#a-cdn-alone).
+A studio that tries the patcher has a bucket and no server. So a game may have [no origins](../docs/guide/cdn.md#a-cdn-alone).
 That is no mode of its own. It is a ledger whose origin keys are all spare, and players run the same peer with nobody to call.
 
 | decision | why |

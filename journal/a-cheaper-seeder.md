@@ -3,7 +3,7 @@
 > **Partly replaced.** [Shards](a-seeder-in-shards.md) have taken the place of the sending threads, and of lending links to them.
 
 **The problem.** A studio rents 8 Tbit/s of seeders. Ours took 1.7 to 2.6 times nginx's processor time for a gigabyte, and one with 8 cores and 2,000 players stopped at 10 Gbit/s with a third of its cores idle.
-The targets were nginx's cost, 0.9 of its rate on 2 cores, and 40 Gbit/s. [Performance](../docs/performance.md#a-seeder) has what was reached.
+The targets were nginx's cost, 0.9 of its rate on 2 cores, and 40 Gbit/s. [Performance](measurements-by-build.md#a-seeder) has what was reached.
 
 ## Results
 

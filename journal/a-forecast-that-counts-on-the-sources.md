@@ -1,7 +1,7 @@
 # A forecast that counts on the sources
 
 This changes the forecast of [Fair waits](fair-waits.md) and the slack of [Full lines in a long download](long-waits-on-uneven-lines.md). Figures are simulated, one run each on the seeds that we tuned on.
-[Performance](../docs/performance.md#launches-of-some-minutes) has the fresh seeds.
+[Performance](measurements-by-build.md#launches-of-some-minutes) has the fresh seeds.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A list of seeders
 
-Every join and every NAT home was at an origin, so an origin's load grew with the swarm. [The specification](../docs/protocol/seeders.md) has the rules that move them to seeders.
+Every join and every NAT home was at an origin, so an origin's load grew with the swarm. [The specification](../docs/spec/games.md#the-list-of-seeders) has the rules that move them to seeders.
 All figures are simulated, and each is one run.
 
 ## What it gains

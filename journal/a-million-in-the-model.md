@@ -1,7 +1,7 @@
 # The pace and a million players, in the flow model
 
 **The problem.** The bill of a full launch can only be modelled, and the model knew neither the pace nor a cap on uploads. It now calls the protocol's own schedule, so the two cannot drift apart.
-[Capacity](../docs/capacity.md) has the results. Each is one seed.
+[Capacity](../docs/guide/capacity.md) has the results. Each is one seed.
 
 | `full50` with 5 Tbit/s and a deadline of two hours | the studio sends | players that miss it |
 | --- | --- | --- |

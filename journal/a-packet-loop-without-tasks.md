@@ -8,8 +8,8 @@ The skeleton showed that arrays and reused buffers gain 1%, so the pacer and the
 
 ## The result
 
-**A player is not halved.** With all of those, and [whole batches](../docs/protocol/policy.md), a player at 50 Mbit/s costs 0.79 to 0.97 of what it did at 7b128498, and one at 300 Mbit/s the same as before. `launch-100` costs 0.78 to 0.85, and `kestrel-1k` still overloads 32 cores.
-[Performance](../docs/performance.md#processor-time) has each run. The steps below were measured against f5d789a9 and later builds, and promise more than that. We have not measured what the changes between those two commits cost.
+**A player is not halved.** With all of those, and [whole batches](../docs/hacking.md#where-the-policies-are), a player at 50 Mbit/s costs 0.79 to 0.97 of what it did at 7b128498, and one at 300 Mbit/s the same as before. `launch-100` costs 0.78 to 0.85, and `kestrel-1k` still overloads 32 cores.
+[Performance](measurements-by-build.md#processor-time) has each run. The steps below were measured against f5d789a9 and later builds, and promise more than that. We have not measured what the changes between those two commits cost.
 
 ## The design
 

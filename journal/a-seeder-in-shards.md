@@ -20,7 +20,7 @@ Links that we dialled, or are downloading from, stay in the first shard with the
 
 ## Results
 
-`load-seeder` ran with 2,000 players on 8 cores of a 32-core EPYC without GFNI. [Performance](../docs/performance.md#a-seeder) has the final runs, by turns with 7b128498:
+`load-seeder` ran with 2,000 players on 8 cores of a 32-core EPYC without GFNI. [Performance](measurements-by-build.md#a-seeder) has the final runs, by turns with 7b128498:
 **1.27 times its rate, where we aimed for 2,** and 1.21 times nginx's processor time, where we aimed for 1.0. The steps below are single runs, on several such machines that differ by a fifth, so compare only within a machine.
 
 | machine | build | Gbit/s | cores used | with hostile players | and a conviction | its stamps' p99, ms |

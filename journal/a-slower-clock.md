@@ -56,4 +56,4 @@ Single runs at K = 3 also held for `bad-disks`, `cut-off-region`, a port mapped 
 
 192 such peers on one core at K = 12 kept every promise, with a score of 1.47 and a median wait of 34.8 s. We have no run of that size in real time to compare. In real time, 64 on one core waited two to four times as long as on four.
 So allow **13 to 16 peers of these rates for each core and each unit of K**. Processor time for a gigabyte rose from 94 s to 105 at K = 5 and 129 at K = 12, presumably as caches grow colder, so the gain is a little less than K. Memory is then the limit, at 27 MiB and one patch for each peer.
-We have not run it on several real machines, or with thousands of peers.
+[Larger runs](fifty-thousand-on-a-slower-clock.md) carried fewer.

@@ -1,5 +1,7 @@
 # A specification that a stranger can follow
 
+[A later page](a-specification-in-plain-words.md) has replaced the layout, and the rule about which limits are cited.
+
 ## The problem
 
 An independent review found that a senior engineer could not implement a peer from the protocol's one page. It gave rules as
@@ -8,7 +10,7 @@ riddles, mixed what a peer must do with what ours happens to do, and listed mess
 
 ## What we did
 
-We wrote [the specification](../docs/protocol.md) again from the code, and renamed in the code whatever the glossary gave another
+We wrote [the specification](../docs/spec/README.md) again from the code, and renamed in the code whatever the glossary gave another
 word (`57309cf`). Reading every handler in order to fill in its "limit" row found three faults that no test had: an empty
 `Shortfall` and a `Request` that yields nothing were both free to send for ever, and an honest peer that paused its uploads was
 banned for refusing what it had been asked. They are mended in `e2d57a0`.

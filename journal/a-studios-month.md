@@ -1,6 +1,6 @@
 # A studio's month
 
-`scripts/test-month` lives through the steps of [Launch day](../docs/launch-day.md) on real processes. Each piece had its own tests. Nothing had run them in a row, on servers that are never restarted, with players who do not wait for those servers.
+`scripts/test-month` lives through the steps of [Launch day](../docs/guide/launch-day.md) on real processes. Each piece had its own tests. Nothing had run them in a row, on servers that are never restarted, with players who do not wait for those servers.
 
 ## The glue that it needed
 
@@ -23,7 +23,7 @@ It trusts an object that is there with the right length, so that a hotfix does n
 
 ## What it showed
 
-Nineteen runs of the whole month passed, in 53 to 79 s, with up to three at once on two cores of a busy machine. [Performance](../docs/performance.md#a-hotfix) has a hotfix of a real game.
+Nineteen runs of the whole month passed, in 53 to 79 s, with up to three at once on two cores of a busy machine. [Performance](measurements-by-build.md#a-hotfix) has a hotfix of a real game.
 
 - A paused update reports `superseded` at once, but changes release and asks for its ticket only when it is resumed. The script first waited for that in vain.
 - Nothing deletes old objects from the web server. `withdraw` and `unlock` still name uploads that this layout does not need.

@@ -3,7 +3,7 @@
 ## The problem
 
 The report's `studio_share` counted only what honest players got. Once it had `studio_bill`, `million-50th` went from 50% to 65 and 67%: one flooder among 80 players took 12 to 13 patches.
-Seeders served it last, which means nothing when they have room to spare, and a paced launch always leaves them room. [The specification](../docs/protocol/allowances.md) has the rules that we chose.
+Seeders served it last, which means nothing when they have room to spare, and a paced launch always leaves them room. [The specification](../docs/spec/games.md#quotas) has the rules that we chose.
 
 ## Why no seeder can decide alone
 

@@ -18,11 +18,11 @@ The latest round is at the end.
 | 1. No wrong file; a save is whole | Every output is hashed again, and the harness's earlier looks are compared |
 | 2a-c, 2e, 6a. Only checked, good blocks are passed, mixed or sent | Every block is computed again from the patch, as sent and as received; vectors must lie in their inputs' span |
 | 2d, 2g. Keys are true, paced, and disclosed after the arrival | Each is hashed down to its anchor, and timed against its origin's record |
-| 3. No honest peer is shut out; every expulsion has a proof; bars lapse | Every proof is verified from [formats.md](../docs/formats.md) |
+| 3. No honest peer is shut out; every expulsion has a proof; bars lapse | Every proof is verified from [formats.md](../docs/spec/formats.md) |
 | 4. Shut out everywhere in two intervals, and for good | Who could reach whom is worked out every 2 ms |
 | 5. All finish; wrong clocks are refused, right ones served | Against the harness's true clock errors |
 | 6b. Unchecked bytes are capped | By the peer's samples and by counting arrivals |
-| [The commands](../docs/commands.md): exit codes, files left alone, repair | 52 expectations, careless and hostile |
+| [The commands](../docs/reference.md): exit codes, files left alone, repair | 52 expectations, careless and hostile |
 
 Not checked: power loss (1c), the odds of a forgery (2f), relayed tags, the full-size launch (7), and the dashboard. The cap of 6b
 is larger than these launches' whole patch, so they could not have broken it. Records are the peers' own, tested only against each other.
@@ -58,7 +58,7 @@ Repeated on `2befbae`, all five launches held again (slowest 1.17 intervals), as
 
 1. **`get` follows a link at `OUTPUT.partial`** when the patch is one file. It overwrites the link's target and exits 0. Mended in `dfcefab`.
 2. **A thawed origin gets right clocks refused.** In `bad-origins` 7 peers, and then all 14, refused themselves for up to 0.3 s.
-   record.md excuses this; 5f in [promises.md](../docs/promises.md) does not. Not seen in the second round.
+   record.md excuses this; 5f in [promises.md](../docs/spec/promises.md) does not. Not seen in the second round.
 3. Honest peers cut honest peers 79 times, 78 of them as `stalled`. That is allowed.
 4. commands.md says that a download is synced every ten seconds. In 35 s it was synced once, after 20 s.
 5. record.md is not "enough to write another checker". The fields of `plan.json` and `timeline.json` had to be learnt from samples,
@@ -313,8 +313,8 @@ An independent check added `tools/independent-check/check --files BIN`, which `r
 | 1f: a server does not overwrite a replaced file | Seeders, running and stopped, below and above 256 MiB, and a restarted origin | held |
 | 1g: no torn file, no lost save, and no early "ready" | 96 kills of `update`, staged and in place, with edits and a newer release between them (240 more on `8197a90`) | held |
 | 1f: `update` sets an edited file aside | Edits, replacements and links during an update; a mod in a large archive | **one case broken**, and since mended |
-| [A bad mirror costs only time](../docs/mirrors.md) | Seven kinds of lie, alone and beside a true mirror | held |
-| [A withdrawal stops everyone and deletes nothing](../docs/protocol/statements.md) | With the origin down, players paused, killed or late, another patch's statement replayed, and in the middle of a rewrite; also an added origin | held |
+| [A bad mirror costs only time](../docs/guide/cdn.md) | Seven kinds of lie, alone and beside a true mirror | held |
+| [A withdrawal stops everyone and deletes nothing](../docs/spec/games.md#confirmations) | With the origin down, players paused, killed or late, another patch's statement replayed, and in the middle of a rewrite; also an added origin | held |
 
 **It found three ways in which `update` lost a player's data.**
 

@@ -109,3 +109,21 @@ A long ledger still adds 7 to 13 ms, which is more than the whole of these comma
 | 1 | the present version of the wire. It had passed with no byte relayed. |
 
 Those about caches that confirm now pass because no web server confirms anything.
+
+A later run, on df481c7c, had 171 scripts. 154 said mended as they were. The other 17 reached no verdict, and said mended once their set-up was changed. No script showed its bug, but no second reader has checked the changes, and only one changed script was also run on a program that has its bug, where it still showed it.
+
+| scripts | what their set-up needed |
+| --- | --- |
+| 3 | `--unconfirmed` in the place of `--web-confirms`. For the one about a cached yes, only the player who fills the cache gets it: given to the judged player, it installs, as that option says. |
+| 2 | `--drop` |
+| 4 | `--product`, or the game's id as the pin. One of them also accepts exit code 3 for a stale channel. |
+| 2, one of them among those four | a thief who signs in a folder of its own, since `promote` refuses a retired key beside the game's ledger |
+| 2 | to accept exit code 7 from a `withdraw` that an origin's source lacks. One then uploads, and runs it again. |
+| 1 | a ticket for one release |
+| 1 | a copy for an earlier program, which cannot read a ledger beside its manifest |
+| 1 | an origin, for 150 rounds of `status` |
+| 1 | its case without its control, since 520 promotions pass the runner's limit of ten minutes on a busy machine |
+| 1 | the present bytes of a call through an origin |
+| 1 | the present version in the relay's path. It had passed with no byte relayed, so it is not among the 17. |
+
+All but 13 scripts about the network ran again after the updater's planner was rewritten, and said mended. One more then needed a stale cache without the rollback's manifest. The one with 150 rounds ran out of time once, at idle priority.

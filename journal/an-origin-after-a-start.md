@@ -7,7 +7,7 @@ An origin that starts cannot tell a restart from a disk that was restored, or fr
 Earlier programs guessed. An origin that followed a channel believed whatever the channel said, and any other kept a note of a `vouch` that held its own file's time of birth, so that a copy of it did not count. A snapshot of the disk kept that time.
 A script showed the result on the release program: `withdraw` exited with 0, the only origin was restored from the night's backup, and a new player installed the withdrawn release.
 
-[The ledger's rules](../docs/protocol/ledger.md) end that: an origin is unsure until it has read its source, and a receipt needs the source to have the change too. This page is about the code around those rules.
+[The ledger's rules](../docs/spec/games.md#the-ledger) end that: an origin is unsure until it has read its source, and a receipt needs the source to have the change too. This page is about the code around those rules.
 
 ## One keeper for each game, outside the peers
 

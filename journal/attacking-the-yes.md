@@ -40,7 +40,7 @@ These end with 0 too, and are what the design says:
 
 ## What held
 
-- The release, hotfix and rollback of [launch day](../docs/launch-day.md), with tickets, two origins and `--also`.
+- The release, hotfix and rollback of [launch day](../docs/guide/launch-day.md), with tickets, two origins and `--also`.
 - Withdrawals with an origin that was added elsewhere, was down, had a full disk, or had an empty one and another origin to ask. Copied and linked public folders. A player with only TCP. Releases and a withdrawal of earlier programs.
 - 26 players that slept through a withdrawal. A rewrite in place that was killed at each of 15 renames, and then withdrawn. Disks of 16 sizes.
 - 360 random histories of an install, with kills, saves, mods, lost records, and names that change their case or their kind. No byte of the player's was lost, and but for the file above no wrong tree was called ready.

@@ -1,6 +1,6 @@
 # Channels
 
-This builds section 3 of [the formats of a live game](formats-of-a-live-game.md). [The manual](../docs/channels.md) has the result. Nothing here was timed; the choices are about safety.
+This builds section 3 of [the formats of a live game](formats-of-a-live-game.md). [The manual](../docs/guide/rollouts.md) has the result. Nothing here was timed; the choices are about safety.
 
 ## The problem
 

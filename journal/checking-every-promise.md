@@ -1,6 +1,6 @@
 # Checking every promise
 
-[The list of promises](../docs/promise-list.md) is checked against real processes by two commands. Neither shares code with the system, and
+[The list of promises](../tools/independent-check/promises.toml) is checked against real processes by two commands. Neither shares code with the system, and
 their author wrote none of it. Both need root, and take a folder of programs, which is `target/release` by default.
 
 ```sh
@@ -418,7 +418,7 @@ both checkers, at 1.09, 0.97 and 1.10T. The other two launches held, and all 22 
 | 300 lingering players at a full origin, with faults, and once ten colluders | 1 | held, at up to 0.36T. The victims were holders, so this hardly tries the MAC or 6a |
 | a thaw after 17 s | 24 players | held |
 
-The tester also found thirteen promises that the documents had made since the list was written. They now [have rows](../docs/promise-list.md#promised-since).
+The tester also found thirteen promises that the documents had made since the list was written. They now [have rows](../tools/independent-check/promises.toml).
 
 **Not run:** a crowd, `history --tamper`, an attack on the turns for last blocks, any check of 2f, 7a, 7b, K5, C1, C6, C7 or T4 to T7, and anything on commits after `73201a2`.
 

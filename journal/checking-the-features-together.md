@@ -36,11 +36,11 @@ against MinIO behind nginx, on four cores of a crowded machine. The scripts buil
 ## What is not settled
 
 - After the origin had been paused for 4 s, two players of ten made a new link, and then got 10 Mbit/s for 90 s while the others got 90. The first guess was the allowance's slow rate, but no `slowed` came. A second run had one such player, again on a new link, and a trace in the accounts showed that they slowed nobody.
-  They had `--up-mbit 1`, and [a link that began on TCP](../docs/protocol/nat.md#when-a-player-turns-to-tcp) stays there and carries ten times that. This fits, but was not confirmed.
+  They had `--up-mbit 1`, and [a link that began on TCP](../crates/net/src/nat.rs) stays there and carries ten times that. This fits, but was not confirmed.
 - The origin never had more than one loop, so shards were not tried. Nor were lossy or long paths, a reboot, or a full disk.
 
 ## Seen elsewhere, and not mended
 
 - `server_memory::an_origin_that_begins_to_follow_keeps_its_withdrawals` failed once in 13 runs on a crowded machine: `update` installed the withdrawn release. By reading, an origin counts a withdrawal as kept once the release's own state has it,
-  while the game's memory and the markers are written afterwards. A kill can fall between them. This is not confirmed, and has no test that forces it.
+  while the game's memory and the markers are written afterwards. A kill can fall between them. That guess was the wrong way round: [the bug's page](bugs/an-origin-that-began-to-follow-forgot-its-memory.md) has the cause and the fix.
 - Three tests of `mid_launch` failed at a load near 1,000, with a link made again or more bytes than allowed. They pass in a whole run of CI on a machine of its own.

@@ -16,7 +16,7 @@ scenario or rule's removal was dropped. The authors' own lists were honest: both
 | A hotfix on a copy, beside a staged release | It could pass merely because the player found no manifest. | The player now has both manifests. |
 | `withdraw_elsewhere` took any exit code with the right message | Not run in a failing form. | It takes only 0 or 7. |
 | An origin that restarts behind a redirect, with an earlier format's withdrawal only beside the manifest | **The origin never learnt of it.** The new test told the origin directly. | [Mended](bugs/a-restarted-origin-misses-a-withdrawal-behind-a-redirect.md) later, and the test is back. |
-| Launches in which an origin's clock is off at all now get time servers | Without them, an origin at +0.3 s refuses a player at −0.3 s, which breaks 5f. That launch held at 7b128498. By default the player corrects itself and finishes. | It is in [the stated limit](../docs/protocol/clocks.md#limits), with a test. No random family has a wrong origin without time servers. |
+| Launches in which an origin's clock is off at all now get time servers | Without them, an origin at +0.3 s refuses a player at −0.3 s, which breaks 5f. That launch held at 7b128498. By default the player corrects itself and finishes. | It is in [the stated limit](../docs/spec/checking.md#clocks), with a test. No random family has a wrong origin without time servers. |
 
 ## Promise 8
 

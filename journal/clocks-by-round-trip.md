@@ -27,7 +27,7 @@ promise 5f. With it neither doubts, and nobody is refused. We have not repeated 
 ## One ranking in place of the special cases
 
 A stamp and a vote are now one type, `TimeBounds`. A peer keeps each origin's latest stamp and the time on which two origins last agreed, and
-[ranks its witnesses](../docs/protocol/clocks.md) by those. Three rules replace the rest:
+[ranks its witnesses](../docs/spec/checking.md#clocks) by those. Three rules replace the rest:
 
 | before | now |
 | --- | --- |

@@ -17,7 +17,7 @@ The figures in this table are from a trial of 66 lines, with one time server tha
 | **an origin quotes time servers that it asked after the seal came** | 1 | 0 of 150 |
 
 The order matters, not the servers' accuracy. A reading that is taken after the seal came lies between the seal and the stamp, whatever the origin's own clocks did meanwhile. A cached offset, which is what a time
-service keeps, is false after a freeze. [The specification](../docs/protocol/clocks.md) has the rule as it was built.
+service keeps, is false after a freeze. [The specification](../docs/spec/checking.md#clocks) has the rule as it was built.
 
 ## What we chose beyond the trial
 

@@ -1,7 +1,7 @@
 # The decisions that stand today
 
 These decisions shape the system. Each links to the entries that give the problem, the options and the measurements. [The
-glossary](../docs/protocol/glossary.md) explains the terms. A score is the slowest 1%'s wait over the least that the links allow,
+glossary](../docs/spec/README.md#glossary) explains the terms. A score is the slowest 1%'s wait over the least that the links allow,
 and the scores here are from the trial that decided each question, so they are not [today's](../docs/performance.md).
 
 ## 1. Origins publish masked tags, and no tag travels with a block
@@ -12,7 +12,7 @@ should have. The tags are masked until their key is disclosed, because bare tags
 is that every origin must tag the whole patch again for every key. It does so for many keys at each read. Three short keys within each
 interval, which can only fail a block, give expulsions their slack.
 
-[Masked tags in signed pages](mac-and-tag-pages.md), [Slack for expulsions](slack-for-expulsions.md), [Tagging far ahead](tagging-far-ahead.md)
+[Masked tags in signed pages](mac-and-tag-pages.md), [Slack for expulsions](slack-for-expulsions.md), [Tagging far ahead](tagging-far-ahead.md), [Tag pages in a file](tag-pages-in-a-file.md)
 
 ## 2. A nonce, and not a clock, shows that a key was still secret
 
@@ -140,10 +140,10 @@ state folder, and only a whole generation that matches the manifest reaches the 
 ## 16. An install has one state, and its files say what it is
 
 "Ready" was one bit in a note, and real runs showed it wrong in five ways. An install is now unrecorded, holding a release, or
-committing to the next, and what a killed run has done is worked out from the files. `release` and `update` also tell the next
+committing to the next, and what a killed run has done is worked out from the files. One pure function chooses each step of an update. `release` and `update` also tell the next
 release from another game by comparing files, since that needs nothing from the studio. It is a guess, so each has an override.
 
-[One state for an install](one-state-for-an-install.md), [Guarding a release](guarding-a-release.md)
+[One state for an install](one-state-for-an-install.md), [One planner](one-planner.md), [Guarding a release](guarding-a-release.md)
 
 ## 17. A fetch from a mirror keeps what it has, and learns from each failure
 

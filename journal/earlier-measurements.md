@@ -20,7 +20,7 @@ The two ran by turns on seeds 9301 to 9303, on 32 cores without GFNI, with `--pr
 
 **The slowest 1% waited longer than before on two seeds of three, by 2 and 3% in `launch-100` and by 5 and 10% in `home-networks`.** The machine was a virtual one.
 Over each seed's three launches, `update-100` among them, its processors waited for the host's for 15, 1,465 and 3 s under the older build, and for 6, 278 and 319 s under the newer.
-So only the first seed is a fair pair, and four fresh seeds were run at `7582650b`, where they waited 24 s at most. [Performance](../docs/performance.md#one-machine) has those.
+So only the first seed is a fair pair, and four fresh seeds were run at `7582650b`, where they waited 24 s at most. [Performance](measurements-by-build.md#one-machine) has those.
 
 ## From 892281a to 1607d67b
 
@@ -92,7 +92,7 @@ that each launch had when it was first traced.
 **`launch-100` was worse than before on two seeds.** Its median wait was much the same, so a few players lagged, and we did not find why.
 
 With no NATs, `3e9d9da` scored 1.70, 1.58 and 1.53 on `home-networks`, at 52, 51 and 52 CPU-seconds a GB. On `pile-up` it scored 1.23, 1.20 and 1.22, at 25, 21 and 23.
-[Performance](../docs/performance.md#one-machine) has `efefe89`'s figures for those two.
+[Performance](measurements-by-build.md#one-machine) has `efefe89`'s figures for those two.
 
 ## Home networks
 

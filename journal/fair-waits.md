@@ -35,7 +35,7 @@ where a player that is served first all the time still scores 1.13 to 1.25.
 
 ## The rule
 
-[The policy](../docs/protocol/policy.md#whom-to-serve) has it in full. A player that has filled its downlink also states its solo wait. A sender
+[The policy](../crates/protocol/src/transfer/lag.rs) has it in full. A player that has filled its downlink also states its solo wait. A sender
 compares each taker's expected wait with a fair one. While few takers are limited by their downlinks they go first, as before. When most are,
 they give way until they expect 1.17 times their solo waits. Shares still range from an eighth to four times the median, so a liar gains what it did.
 

@@ -59,5 +59,5 @@ Origins copy the delta only once the rollback is signed, so a player that is qui
 ## What is not carried over
 
 - A player that is killed, and starts again on another release, keeps its whole objects. It loses the blocks of unfinished ones, and its place in the servers' queues, since labels and notes are filed by release.
-- A promotion with `--earlier 0` stops a server's old release at once. If the new one has not joined by then, the node ends, and its links are made again.
+- A promotion with `--earlier 0` stops a server's old release after 5 s at most. If the new one has not joined by then, [the node ends](bugs/dropping-the-last-release-restarted-a-servers-node.md), and its links are made again.
 - A disk error in one of a server's releases ends their shared node, and all of them start again.

@@ -1,7 +1,7 @@
 # Guarding a release, and opening what users stored
 
 Trying the product as a studio would showed that `release` signed anything. An empty folder, a language pack or a played copy reached every player with exit code 0.
-[The manual](../docs/updates.md#mistakes-that-it-refuses) has the rules that came of it. This page has the reasons.
+[The manual](../docs/guide/shipping.md#mistakes-that-push-refuses) has the rules that came of it. This page has the reasons.
 
 ## Telling the next release from another game
 

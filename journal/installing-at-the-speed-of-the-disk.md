@@ -1,7 +1,7 @@
 # Installing at the speed of the disk
 
 A review of the data path found that an install took 2.6 times as long as `curl | zstd`, and moved 6.7 bytes on the device for each one installed when the cache was small.
-A hotfix of one line read the game twice, and a first install needed up to two games of disk. [Performance](../docs/performance.md#installing) has today's figures.
+A hotfix of one line read the game twice, and a first install needed up to two games of disk. [Performance](measurements-by-build.md#installing) has today's figures.
 
 ## The roofline
 

@@ -1,6 +1,6 @@
 # Is something wrong?
 
-This extends [What the dashboard can know](what-the-dashboard-can-know.md). [The manual](../docs/operations.md#the-dashboard) has the result. The costs here are arithmetic, and were not measured.
+This extends [What the dashboard can know](what-the-dashboard-can-know.md). [The manual](../docs/guide/launch-day.md#watch-it) has the result. The costs here are arithmetic, and were not measured.
 
 ## The problem
 

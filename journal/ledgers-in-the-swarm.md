@@ -1,6 +1,6 @@
 # Ledgers in the swarm
 
-How peers pass [the ledger](the-ledger.md) on, and what confirms one. [The specification](../docs/protocol/statements.md) has the rules. All figures here are from the simulator.
+How peers pass [the ledger](the-ledger.md) on, and what confirms one. [The specification](../docs/spec/games.md#confirmations) has the rules. All figures here are from the simulator.
 
 ## The problem
 

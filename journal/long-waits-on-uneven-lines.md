@@ -3,7 +3,7 @@
 > **Partly replaced.** [A later entry](a-forecast-that-counts-on-the-sources.md) changed the forecasts and the slack.
 
 This follows [Prices or forecasts](prices-or-forecasts.md), whose rule was tuned on launches of half a minute. Figures are simulated, one run each on the seeds that we tuned on.
-Runs of one setting differ by about 0.02. [Performance](../docs/performance.md#launches-of-some-minutes) has the fresh seeds.
+Runs of one setting differ by about 0.02. [Performance](measurements-by-build.md#launches-of-some-minutes) has the fresh seeds.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 > **Extended** by [Nothing from across an ocean](nothing-from-across-an-ocean.md), which has the rule for a region that can do without the others.
 
 In `regions`, three like sites, 61% of the bytes crossed between sites. The floor is about 2%, which is mostly the one origin's uplink.
-Thirty players behind one router fetched the patch about twice, against a floor of 1.08. [The policy](../docs/protocol/policy.md#near-first) has the rules that we chose.
+Thirty players behind one router fetched the patch about twice, against a floor of 1.08. [The policy](../crates/protocol/src/mesh/region.rs) has the rules that we chose.
 
 ## Finding near peers without a map
 

@@ -4,7 +4,7 @@
 
 At most 256 generations may be open, and each waited for the next key. With keys every 5 s, no player could average more than 430 MB/s.
 The hash could also release only the last third of a patch, so 128 MiB took ten times as long as with curl.
-[Performance](../docs/performance.md#one-player-beside-nginx) has today's figures, from `bench/download/run.py`.
+[Performance](measurements-by-build.md#one-player-beside-nginx) has today's figures, from `bench/download/run.py`.
 
 ## The rule
 

@@ -1,6 +1,6 @@
 # Nothing from across an ocean
 
-This extends [Near first](near-first.md). [The policy](../docs/protocol/policy.md#near-first) has the rules.
+This extends [Near first](near-first.md). [The policy](../crates/protocol/src/mesh/region.rs) has the rules.
 
 ## The problem
 

@@ -8,7 +8,7 @@ and only one at a time after any that took 0.6 s. A handshake over a satellite, 
 
 ## What it is now
 
-One loop works out which links the peer lacks (origins, seeders, players, a route), and dials the best candidate that is due. [The specification](../docs/protocol/policy.md#whom-to-dial) has the figures.
+One loop works out which links the peer lacks (origins, seeders, players, a route), and dials the best candidate that is due. [The specification](../crates/protocol/src/mesh/mod.rs) has the figures.
 
 - **One pace.** We considered keeping a limit on handshakes under way, which adapts to a slow uplink by itself. But it cannot tell a slow uplink from a long path, and ten links at three
   a time take a satellite player six seconds. So the limit is on dials that *gain nothing*: twelve an interval. A dial that brings a needed link is free, so a newcomer makes all of its own at once.

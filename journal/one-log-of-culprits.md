@@ -1,7 +1,7 @@
 # One log of culprits, with proofs fetched when they are needed
 
 This replaces the ways of spreading an expulsion in [Getting evidence through a slow relay](getting-evidence-through.md) and
-[Getting the proof out behind its notice](proofs-behind-notices.md). [The protocol](../docs/protocol/expulsion.md) has the rules.
+[Getting the proof out behind its notice](proofs-behind-notices.md). [The protocol](../docs/spec/checking.md#expulsion) has the rules.
 All figures are from a machine that was shared with other work.
 
 ## The problem

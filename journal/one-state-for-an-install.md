@@ -1,5 +1,7 @@
 # One state for an install
 
+[One planner](one-planner.md) has since replaced `Job` and `Verified`. A survey is now a scan, and a leave a permit.
+
 ## The problem
 
 "Ready" was one bit in a note. Runs of the real programs at 1607d67b showed it wrong in five ways:

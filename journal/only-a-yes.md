@@ -12,7 +12,7 @@ The code was seven routes in ten files of `runtime`, with a second event loop an
 
 ## What we chose
 
-Silence is no longer an answer. [The specification](../docs/protocol/statements.md) has the rules, which are one state machine in `protocol`. The choices within that:
+Silence is no longer an answer. [The specification](../docs/spec/games.md#confirmations) has the rules, which are one state machine in `protocol`. The choices within that:
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |

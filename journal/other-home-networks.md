@@ -1,6 +1,6 @@
 # Blocked UDP, port mapping and housemates
 
-[docs/networks.md](../docs/networks.md) says how each of these works. Timings are from single runs on a busy machine.
+[docs/networks.md](../docs/guide/networks.md) says how each of these works. Timings are from single runs on a busy machine.
 
 ## A stranger could take an origin's descriptors
 

@@ -16,7 +16,7 @@ task, into a stream's buffer, to the link's task, and only then into its frame. 
 | **Send all frames beside QUIC.** | `bc511ea`. The streams are in the commit before it. |
 
 QUIC keeps what is hard and rare: the handshake, address validation, paths, relays and the close. It now accepts no streams or
-datagrams, so a stranger can reach less of it. [The packets](../docs/protocol/packets.md) are sealed with keys that TLS exports. The
+datagrams, so a stranger can reach less of it. [The packets](../docs/spec/transport.md#packets) are sealed with keys that TLS exports. The
 pacer writes up to 44 of them into one buffer for one system call, and the receiver opens them in the socket's buffer and copies them
 once, into their frame. Acknowledgements, credit and notes travel with whatever goes next. iroh's relays and our extra sockets
 carry such packets as well, so there is one data path.

@@ -75,4 +75,4 @@ Its coverage was still growing.
 ## Every attack at once
 
 Later reviews found aborts and ways to fill a peer around QUIC as well: in the relay, in port mapping and in the protocol. Each was mended and tested alone.
-[The siege](../docs/testing.md#the-siege) runs them together against real processes.
+[The siege](../docs/hacking.md#faults-and-attacks) runs them together against real processes.

@@ -18,7 +18,7 @@ and the bytes of each kind of message that the origins sent. There were four cau
 
 ## What we changed
 
-[The policy](../docs/protocol/policy.md) has the rules. None rests on anything new that a peer says of itself, and the chooser of requests is untouched.
+[The policy](../docs/hacking.md#where-the-policies-are) has the rules. None rests on anything new that a peer says of itself, and the chooser of requests is untouched.
 
 | change | what it gained |
 | --- | --- |

@@ -1,7 +1,7 @@
 # Prices or forecasts: a second chooser, and what else sets the slowest wait
 
 This follows [Uneven lines](uneven-lines.md), and [a later entry](long-waits-on-uneven-lines.md) changes the slack. Figures are simulated scores of one run each, on the seeds that we tuned on, unless they say otherwise.
-Runs of one setting differ by about 0.05. [Performance](../docs/performance.md#uneven-lines) has the fresh seeds. **The gains are small, and no target is met.**
+Runs of one setting differ by about 0.05. [Performance](measurements-by-build.md#uneven-lines) has the fresh seeds. **The gains are small, and no target is met.**
 The roofline is still about 1.30 for `uneven-lines`. Commit 7abda6a5 has the second chooser, the probe, the fluid model and the trials, behind `K_` variables.
 
 ## The second chooser

@@ -1,6 +1,6 @@
 # Repairing paths, and finding more of them
 
-Troubles from other tools' public reports were tried on the real programs, in network namespaces. This page is about those that concern paths. [The specification](../docs/protocol/nat.md) has the rules.
+Troubles from other tools' public reports were tried on the real programs, in network namespaces. This page is about those that concern paths. [The specification](../docs/spec/transport.md#nat-traversal) has the rules.
 
 ## A new outside port
 

@@ -35,7 +35,7 @@ Parts are named by salted hashes, and not by numbers as designed: a launcher tha
 
 ## How long an unlock takes
 
-The roofline is one unpacking and one hash, and [the update is a little ahead of `tar` doing that](../docs/performance.md#installing), since it unpacks on every core. The machine's load was over 100, so only the order of the two holds.
+The roofline is one unpacking and one hash, and [the update is a little ahead of `tar` doing that](measurements-by-build.md#installing), since it unpacks on every core. The machine's load was over 100, so only the order of the two holds.
 
 We also had 90 players wait, as processes on three cores, with three choices of parts of a 4 MiB game, and no file from which they could learn the key. Their origin was killed and restarted meanwhile.
 All had the key 0.42 s after `unlock` began, and the right files after 1.05 s. That is one run.

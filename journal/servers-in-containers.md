@@ -1,6 +1,6 @@
 # Servers in containers
 
-**The problem.** Three ordinary ways to run a server switched off the swarm or a seeder, while `/health` was clean. It checked the process, and not the path. [The guide](../docs/containers.md) says what an operator now sees.
+**The problem.** Three ordinary ways to run a server switched off the swarm or a seeder, while `/health` was clean. It checked the process, and not the path. [The guide](../docs/guide/deploying.md) says what an operator now sees.
 
 Each row is one run of real processes in network namespaces, with the rules of nftables that imitate the set-up. Six players behind cones fetch 8 MiB from 20 Mbit/s of servers, which takes 7 s and 2 copies when nothing is in the way.
 

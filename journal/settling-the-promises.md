@@ -1,6 +1,6 @@
 # Settling the promises
 
-An independent review of fea3be8c found 137 promises that [the list](../docs/promise-list.md) lacked, rows that had been weakened, and 20 places where two documents disagreed.
+An independent review of fea3be8c found 137 promises that [the list](../tools/independent-check/promises.toml) lacked, rows that had been weakened, and 20 places where two documents disagreed.
 The rule for all of them: the stronger form is the promise, unless keeping it would give a wrong answer. Where the product falls short of that form, there is an open bug.
 
 The new rows are Z1 to Z137. They state today's product. Their tests were chosen by name, and a script checked that each exists. Few were read or run for this.

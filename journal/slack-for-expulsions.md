@@ -13,7 +13,7 @@ at b72c93a3, `real-rates` took 1.02 and `stampede-culprits` 1.43. The origins' n
 every peer follows every chain.
 
 **Tripwires** (9692cd53). Each origin discloses three short keys between two real ones. They can fail a block and never pass one.
-[The specification](../docs/protocol/blocks.md#tripwires) has the argument. The `stale-key` forger now solves for every tripwire that it
+[The specification](../docs/spec/checking.md#reject-only-keys) has the argument. The `stale-key` forger now solves for every tripwire that it
 knows as well, and aims just after tripwires and keys.
 
 `patchswarm-lab sim --engine messages`. Seeds 1 to 3 are given for `real-rates`, and seed 1 for the rest.

@@ -10,7 +10,7 @@ Independent tests left these without a reproduction. None breaks a promise.
 | A killed seeder leaves a `*-new` draft. | By reading. | The draft's name is fixed for a server, a release and an object, so kills do not add up. A store deletes it with its object. |
 | Two bad blocks got no verdict at a change of release. | From the judge's report. | The players had not asked for them, and promise 4e lets such blocks be dropped unchecked. |
 | A game without `--product` cannot gain one. | By reading. | That is the rule which keeps an add-on from replacing such a game, and `release` warns of it. The change takes a new channel, and `--replace` once. |
-| A server does not hash a large copy again at a restart. | By reading. | It checks each generation before it first serves it, as [the manual](../docs/commands.md) says. |
+| A server does not hash a large copy again at a restart. | By reading. | It checks each generation before it first serves it, as [the manual](../docs/reference.md) says. |
 | Players count culprits twice after an origin has lost its log. | `culprits_that_an_origin_lists_again_after_losing_its_log_are_counted_once`, with 525. | The count stayed right. It was seen when logs still had short ids. |
 | A saved `get` that holds a proof takes 10 s offline, and exits with 11 after a withdrawal. | On real processes. | Both are so, and we kept them. `saved` came after 0.1 s, and the output stayed. The wait is a witness's two intervals, and promise W3 asks for the 11. The manual now says so. |
 | A ticket for a newer release keeps a half updated game from being finished while its channel is gone. | An update was stopped in a rewrite, and run again with each release's ticket. | The mix was finished both times. With the newer ticket, the game went on to that release. |
@@ -32,7 +32,7 @@ Independent tests left these without a reproduction. None breaks a promise.
 | One object that cannot be opened ends a seeder. | An independent test saw it. | It exits with 1, as promise F13 says. A file that cannot be read is not taken for a damaged one. |
 | A ticket for a newer release keeps a game half updated. | `a_ticket_for_a_newer_release_does_not_keep_a_game_half_updated` | It is finished, with the ticket that the install has kept. |
 | `--quick` takes an edited kept file for the release's own once its mark is gone. | `a_quick_update_sets_aside_an_edit_with_the_same_length_and_time_once_its_mark_is_gone` | It is set aside. |
-| An origin that `amend` added gets its old key back, after a release has left it out. | By reading `earlier_keys.rs`, and `an_origin_that_was_added_keeps_its_key_after_a_beta`. | It does, as [the manual](../docs/operations.md#amending) promises, since its server still runs with that key. A leaked one is retired by a withdrawal or by `--new-origin-key`. |
+| An origin that `amend` added gets its old key back, after a release has left it out. | By reading `earlier_keys.rs`, and `an_origin_that_was_added_keeps_its_key_after_a_beta`. | It does, as [the manual](../docs/guide/servers.md#add-or-move-an-origin) promises, since its server still runs with that key. A leaked one is retired by a withdrawal or by `--new-origin-key`. |
 | `--fetch-only` syncs nothing if the stage already has everything. | By reading. | Every fetch of an open release now syncs the staged files and their folders before `fetched`, also with nothing to download. |
 | A pre-load's `--parts` change the old game's, a resumed update gets its whole `--max-disk` again, `status` ends a rewrite, and `release` passes over a kept link. | `the_parts_of_a_preload_count_only_for_its_release`, `a_resumed_update_keeps_to_the_limit`, `status_is_not_taken_for_the_running_game` and `a_link_that_would_be_kept_is_refused_once` | All four were bugs of fea3be8c, and each is mended and has its page. |
 | A holder that retracts a generation before it refuses a request gets no demerit, and so can stall a player. | `colluders_cannot_pass_the_last_blocks_to_each_other_by_retracting_generations` | It gets none, like a holder whose copy has rotted. But each refusal puts it in arrears and gives others their turns, and the player finishes. |

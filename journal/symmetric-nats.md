@@ -4,7 +4,7 @@
 sources, so their own uplinks lay idle, and the sources needed 84 s to send them their copies. The launch scored 5.1 to 5.3, with a
 median wait of 65 to 75 s against 36 s without NATs. No way of sharing out the sources could have mended that.
 
-**The design** is in [docs/networks.md](../docs/networks.md). The symmetric end opens many ports and the cone looks for one, as
+**The design** is in [docs/networks.md](../docs/guide/networks.md). The symmetric end opens many ports and the cone looks for one, as
 Tailscale's "How NAT traversal works" describes. An origin permits each such scan over UDP, and QUIC starts only on the path that is found.
 
 Real launches here ran on a machine that was busy with other work, with one seed each. Treat their last digit as noise.

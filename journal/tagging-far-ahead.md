@@ -1,5 +1,7 @@
 # Tagging far ahead
 
+> The pages of far keys now [wait in a file](tag-pages-in-a-file.md), and that page has runs with 150 GB.
+
 ## The problem
 
 An origin read its whole patch for every eighth key: 3.75 GB/s for 150 GB, which only memory delivers. The target was 150 GB in 4 GiB with the page
@@ -12,7 +14,7 @@ cache, on 4 cores, under 200 MB/s, with stamps' p99 under 100 ms. **It is missed
 | 256 keys at every read | Tagging is the cost, and not reading. With workers that are 60% busy, the first pass takes 13 minutes, and most generations have no page until then. |
 | A depth that grows with the origin's age | An origin that has idled until the release has that same first pass. |
 | Tags from a sampled public table | Whoever sees which rows are read can forge. |
-| **A depth for each generation, which grows as the workers have time** | Chosen. [The specification](../docs/protocol/blocks.md#tagging-ahead) has the rule. |
+| **A depth for each generation, which grows as the workers have time** | Chosen. [The specification](../crates/protocol/src/freshness/pages/reads.rs) has the rule. |
 
 The first three were only worked out. Pages are signed as they are made, which costs a fifth more memory and keeps signing off the loop. The next chain is drawn
 early, or each chain's end would be a cold start. A small patch never goes beyond 13 keys. Rot is caught as before, by private tags of the very bytes that are tagged.

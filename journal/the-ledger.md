@@ -17,7 +17,7 @@ All three were modelled before any was built, in small Python models with ideal 
 | the store is restored, and an origin missed a withdrawal | right | a wrong confirmation, in the model | right |
 | ways for an origin to become sure | four | one | one |
 
-A log that is appended at a majority was turned down too: with two origins, one that is down blocks every change, and Paxos assumes that disks never go back. We built the third column. [The rules](../docs/protocol/ledger.md) are its result.
+A log that is appended at a majority was turned down too: with two origins, one that is down blocks every change, and Paxos assumes that disks never go back. We built the third column. [The rules](../docs/spec/games.md#the-ledger) are its result.
 
 ## Choices in the format
 

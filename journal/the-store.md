@@ -3,7 +3,7 @@
 ## The problem
 
 A studio could not ship from an empty runner, or to a bucket. `release --base` and `promote` needed local files, so each job copied the whole bucket down and up again, and [two jobs that overlapped undid a hotfix](bugs/overlapping-jobs-undo-a-hotfix.md).
-[The ledger](the-ledger.md) gives a game one state. This entry is about keeping it in a folder or a bucket, and about `init`, `push` and `rollback`. [The manual](../docs/store.md) has the result.
+[The ledger](the-ledger.md) gives a game one state. This entry is about keeping it in a folder or a bucket, and about `init`, `push` and `rollback`. [The manual](../docs/guide/shipping.md) has the result.
 
 ## Which buckets
 
@@ -45,7 +45,7 @@ Loopback flatters the earlier way: at 1 Gbit/s its bytes alone take 24 s. The fi
 
 ## A long history
 
-The aim was that no command is more than twice as slow with 5,000 releases as with five. **That is narrowly missed.** The ledger then has 785 KB, and each change writes it whole, to the store and to every copy.
+The aim was that no command is more than twice as slow with 5,000 releases as with five. The first two tries missed that, and [the third](#a-third-try-in-place) meets it with no margin. The ledger then has 785 KB, and each change writes it whole, to the store and to every copy.
 
 `bench/store/run.py history` runs each command nine times on each ledger, in turns, against MinIO in memory, with two channels and one origin. The old releases are entries with no files. These are medians in milliseconds, for five releases and then for 5,000. The load average was 180 to 440 on 32 cores, so ratios near 2 are within the noise.
 
@@ -95,12 +95,47 @@ These are medians of nine, in milliseconds, for five releases and then for 5,000
 | `verify` | 35, 60 | 35, 51 | 7, 28 | 6, 18 |
 | the worst ratio | 2.25 | 2.09 | 3.96 | 3.22 |
 
-**The aim is still missed.** The changes were not timed one by one. In a simpler loop of 22 runs, a build without the two held ledgers gave 18.5, 46 for `update` in a folder, so those may have gained 10 ms there.
+**The aim was still missed.** The changes were not timed one by one. In a simpler loop of 22 runs, a build without the two held ledgers gave 18.5, 46 for `update` in a folder, so those may have gained 10 ms there.
 We had guessed that the trees were most of the cost, but the studio's commands gained only about 10 ms, which is near the noise.
 
-`verify` still meets up to four different ledgers: the profile's, its peer's, the channel's, and the one beside the manifest. Each costs 2 to 3 ms to read, hash and parse, against 6 ms for the whole command.
-A change still writes the ledger five times to the store and three times to each origin's disk, and each of those is hashed. Hashing one should take only about 0.3 ms, so reading the releases in place, with no parse, should bring the player's commands near the aim.
+`verify` still met up to four different ledgers: the profile's, its peer's, the channel's, and the one beside the manifest. Each costs 2 to 3 ms to read, hash and parse, against 6 ms for the whole command.
+A change still wrote the ledger five times to the store and three times to each origin's disk, and each of those is hashed. Hashing one should take only about 0.3 ms, so reading the releases in place, with no parse, should bring the player's commands near the aim.
 The studio's need a smaller ledger.
+
+### A third try, in place
+
+A fresh buffer for one ledger costs 0.24 ms in page faults, and a second read into it 0.05 ms. Parsing was about a quarter of `verify`, by `perf`, and the rest was spread over hashing, copying and faults. So no one change could do it.
+
+| cause | change |
+| --- | --- |
+| A parse made 5,000 entries with a string each, and a signing wrote them out again. | The releases and the history stay in the file's bytes, with an index of where each release begins. A signing copies them in one piece. |
+| postcard reads numbers and keys a byte at a time, about 80 ns for a release. | A reader of our own takes eight bytes at once. A test compares it with postcard's on damaged rows. |
+| A folder hashed each copy before and after every swap. | A folder's version of a file is its content, which is compared in short steps. |
+| zstd searched both ledgers to make an origin's delta, and each end hashed both. | A ledger's parts keep their order, so the delta is runs of equal bytes. A ledger is named by the hash that it has already. |
+| A memory was hashed at each read, and files were read into growing buffers. | The last two memories are known by their bytes, and a buffer has its file's size. |
+| `list` sorted every release to show twenty. | It selects them. |
+
+No stored format has changed. These are three runs of `bench/store/run.py history`, with five rounds each, by turns on a quiet 32-core EPYC, in `quick` builds of 5506da18 and d38417bb. Each cell has the three ratios of 5,000 releases to five.
+
+| command | bucket, before | after | folder, before | after | folder, ms after |
+| --- | --- | --- | --- | --- | --- |
+| `list` | 1.69, 1.76, 1.81 | 1.52, 1.56, 1.49 | 1.91, 2.29, 2.35 | 1.59, 1.57, 1.56 | 7, 11 |
+| `promote` | 1.81, 1.60, 1.20 | 1.69, 1.63, 1.35 | 1.56, 1.86, 1.81 | 1.22, 1.07, 1.00 | 40, 42 |
+| `amend` | 2.31, 1.59, 1.69 | 1.62, 1.91, 1.70 | 1.46, 2.26, 1.66 | 1.86, 1.24, 1.21 | 33, 43 |
+| `renew` | 1.96, 1.82, 1.77 | 1.63, 1.71, 1.66 | 1.84, 2.08, 2.05 | 1.60, 1.43, 1.59 | 20, 32 |
+| `repair` | 1.46, 1.48, 1.45 | 1.31, 1.24, 1.30 | 2.16, 1.92, 1.83 | 1.47, 1.45, 1.39 | 17, 24 |
+| `unlock` | 1.68, 2.08, 1.61 | 1.42, 1.74, 1.28 | 1.51, 1.98, 1.26 | 1.07, 1.20, 1.70 | 38, 43 |
+| `withdraw` | 1.57, 1.69, 1.87 | 1.33, 1.51, 1.20 | 2.17, 1.96, 1.55 | 1.61, 1.68, 1.48 | 26, 38 |
+| `update`, with nothing new | 1.14, 1.63, 1.64 | 1.41, 1.52, 1.44 | 2.32, 2.23, 2.00 | 1.94, 1.63, 1.85 | 17, 32 |
+| `status` | 1.57, 1.63, 1.53 | 1.43, 1.47, 1.38 | 2.08, 1.95, 1.78 | 1.63, 1.43, 1.45 | 16, 23 |
+| `verify` | 1.68, 1.59, 1.55 | 1.42, 1.39, 1.51 | 2.47, 2.61, 2.44 | 1.95, 1.90, 1.99 | 9, 18 |
+
+`push` waits for the origin's poll, so its ratios scatter: from 0.48 to 1.46 after, and up to 3.45 before. An update to a new release stays at 1.0. With five releases, the times are the same within the noise.
+
+The changes were not timed one by one. Without the reader of our own, a busy core gave 9.9 ms for `list` in place of 13.9, and 14.1 for `verify` in place of 17.2.
+Mapping a buffer's pages at once, or as a huge page, saved only 0.07 to 0.1 ms of the 0.24 in a test in C, and was not built.
+
+`verify` in a folder has no margin. It still reads six files with a ledger in each, and checks up to three different ledgers. A smaller ledger would help most: the history and the signer's key are half of each release's 158 bytes.
 
 ## What went wrong
 
@@ -109,3 +144,4 @@ The studio's need a smaller ledger.
 - A push took its number when it started, and its base when it entered the ledger. One that finished in between made the number too low. The number is now drawn on entering, above every other.
 - With the store down, the manual said to give `withdraw` the channel's URL, which is down too. It now changes the ledger that the origins hold.
 - The random histories gave `withdraw` an option that it lacked, and took the refusal for an allowed outcome, so at first they tested no withdrawal. They now count confirmed ones.
+- Of 2,000 fresh histories that were planned on df481c7c, twelve batches of 100 held. Then the machine's load rose to 640, and five more batches, at idle priority, had about 40 failures, nearly all of them deadlines. Four of those batches were stopped. One failure showed [a false exit code](bugs/exit-13-says-unchanged-of-an-updated-game.md), which the quiet runs had never met.

@@ -1,6 +1,6 @@
 # The studio's commands on the ledger
 
-This is about a game with no [named store](../docs/store.md), whose ledger lives in the studio's own folders. [The ledger](the-ledger.md) has the format and the rules.
+This is about a game with no [named store](../docs/guide/shipping.md), whose ledger lives in the studio's own folders. [The ledger](the-ledger.md) has the format and the rules.
 
 ## The problem
 

@@ -4,7 +4,7 @@
 
 A trial as a studio ended with "I would have to write the product around it". It had to write a ticket service, and the advised rule of one key for each account locked out a second PC. Each seeder needed a ticket by hand, and each change of the fleet the publisher's key. The dashboard showed 6 players finished when 12 had. With every seeder stopped, players got 4 of 100 Mbit/s, the CDN sent nothing, and the verdict was `fine`.
 
-[`serve`](../docs/serve.md) is the answer. The options below were weighed by reasoning, unless they have a number.
+[`serve`](../docs/guide/servers.md) is the answer. The options below were weighed by reasoning, unless they have a number.
 
 ## Where the facts live
 
@@ -63,3 +63,14 @@ What is left is a handshake, two signed requests to the bucket and two signature
 
 Started all at once with a key interval of 1 s, on a machine with a load of 500, they never settled. One had opened 1,327 links in 150 s and held 100, while an origin's own requests timed out. With time to run, 60 seeders on one core opened at most one link more than they held, and idled at 1.3% of a core each.
 The likely cause is that a seeder that gets no stamps goes through the whole list, and so takes more of the processor that the origins lack. It was not traced. The scene now starts them 25 at a time, with the default interval.
+
+A simulation later showed the same signs. It had 200 listed seeders with 2% of a core each, two origins, and keys every second.
+
+| origins | links that a seeder holds after 24 s | keys |
+| --- | --- | --- |
+| 30% of a core each | 45 | all come |
+| the same, and down from 3 s to 8 s | 86 | none from 4 s to 16 s, and then about half |
+| 3% of a core each | 133, of 230 that it has opened | next to none, to the end at 30 s |
+
+So a seeder with no stamps does link to most of the fleet, and on a starved machine that delays its keys. We tried a rule that a seeder whose timers are late dials only origins once it has twelve links.
+It gained nothing: 103 and 162 links, and no keys in the last row. The likely reason is that a simulated seeder falls behind in its network thread, which its timers do not show. The rule was not tried on real processes, and is not in the product.

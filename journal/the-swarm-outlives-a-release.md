@@ -22,7 +22,7 @@ We chose A. It needs a name for an object on the wire:
 
 ## The design
 
-[The specification](../docs/protocol/swarms.md) has the rules. These are the reasons for them.
+[The specification](../docs/spec/games.md#a-games-swarm) has the rules. These are the reasons for them.
 
 **A swarm** is the releases of one game whose terms agree. Keys, pages, stamps, logs and vouchers are signed for it. A plain patch, or a release from before ledgers, is a swarm by itself, so all that users have stored opens as before.
 

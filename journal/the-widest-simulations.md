@@ -19,7 +19,24 @@ Each is one run of seed 1 at `f5d789a9`, in the `quick` profile. They used 6.6 c
 | memory; processor time; time on the clock | 38 GB; 16,000 s; 11 minutes | 1.1 GB; 1,000 s; 7 minutes |
 
 The promises hold in that crowd. **But the whole launch may no longer fit one machine.** The same 103,204 peers took 29 GB without the list, on the protocol under which all 258,004 took 117.
-At that ratio they would now take about 150 GB.
+At that ratio they would now take about 150 GB. [That guess was too high](a-leaner-simulator.md).
+
+## All 258,004 peers
+
+That guess was too high. With [a leaner simulator](a-leaner-simulator.md), `shape-250000` ran once at `e30eeba6`, on our own machine and beside other work. It took 109 GiB, 42,700 processor-seconds and 57 minutes.
+About 15 of those minutes were the checker's search for paths, on one core.
+
+| | |
+| --- | --- |
+| honest players who saved | all 237,500; the median waited 8.2 s, and the slowest 1% 16.7 s |
+| violations | none; 1,620 bad blocks were dropped unchecked, and 5 witnesses died |
+| bad blocks received; passed on | 178,859; 0 |
+| injectors expelled; honest peers expelled | all 7,500, in at most 1.30 key intervals; none |
+| the longest wait for a proof: a player's; a source's | 1.34 intervals; **4.71** |
+| score; the studio's bill | **7.1; 110%** |
+
+The promises hold at full width. The patch has only 4 MiB and takes under two key intervals, so the score and the bill mostly measure the start and 7,500 proofs. But both are worse than the 4.7 and 92% of 103,204 peers,
+and the score is worse than the 5.2 of the last run at this width. Neither that nor the sources' long wait has been traced.
 
 ## Fitting the flow model
 

@@ -1,7 +1,7 @@
 # Three small savings
 
 **The problem.** A source costs 1.3 to 1.4 times nginx's processor time, and a waiting player three times its target. **Every such target is still missed,**
-and [the figures](../docs/performance.md#a-seeder) were not measured again. All below is from a busy Ice Lake Xeon with GFNI, at `ac2cdf52`.
+and [the figures](measurements-by-build.md#a-seeder) were not measured again. All below is from a busy Ice Lake Xeon with GFNI, at `ac2cdf52`.
 
 ## The profiles
 

@@ -3,7 +3,7 @@
 > **Partly replaced.** [Prices or forecasts](prices-or-forecasts.md) builds the second chooser, changes several of these rules, and shows that the wait for a key was a wait for an origin.
 
 This adds to [Fair waits](fair-waits.md) and [Standing credit](standing-credit.md). Figures are simulated scores, one run each, unless they say otherwise.
-[Performance](../docs/performance.md#uneven-lines) has the result on fresh seeds. **It is a gain, and it misses every target.**
+[Performance](measurements-by-build.md#uneven-lines) has the result on fresh seeds. **It is a gain, and it misses every target.**
 
 ## The problem
 

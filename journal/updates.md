@@ -3,7 +3,7 @@
 ## The problem
 
 A studio tried `get` on 923 MB of game data of which 17 MB had changed. It fetched 935 MB beside the installed game, where rsync moved 18.5.
-[docs/updates.md](../docs/updates.md) describes what we built. All times below are from a machine that other work kept at a load of 75 to 110 on 32 cores.
+[docs/updates.md](../docs/guide/installs.md) describes what we built. All times below are from a machine that other work kept at a load of 75 to 110 on 32 cores.
 
 ## One patch, or a swarm for each payload
 
@@ -95,7 +95,7 @@ tenths holes**, to fit the machine. That flatters the time to compress, and a re
 
 ## Crashes
 
-The [crash tests](../docs/testing.md#updates) found one fault. Files that were staged beside a pak were synced only at the commit, so a power cut during the rewrite
+The [crash tests](../docs/hacking.md#faults-and-attacks) found one fault. Files that were staged beside a pak were synced only at the commit, so a power cut during the rewrite
 lost them, and the update then needed the network while the game was unplayable. Everything staged is now synced before the first byte is overwritten.
 
 `bench/updates/crashes.py kills` had `strace` kill the real program at each of 1,119 writes, syncs and renames, staged and in place. Every run resumed to the right tree

@@ -19,7 +19,7 @@ Only the last was built. The figures for the others are arithmetic, not measurem
 The origin signs a survey, whose signature decides which peers are picked: about 400, whatever the swarm's size. An
 answer needs a ticket and the luck of the draw, so a twentieth of the tickets buy a twentieth of the answers. One
 answer carries every figure, and a new draw each round forgets those who left. A peer that is not picked only
-checks the survey and passes on its 75 bytes or so. [protocol.md](../docs/protocol/messages.md#surveys) has the rules.
+checks the survey and passes on its 75 bytes or so. [protocol.md](../docs/spec/messages.md#surveys) has the rules.
 
 ## Measured
 

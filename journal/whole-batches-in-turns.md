@@ -1,7 +1,7 @@
 # Whole batches, in turns
 
 This adds to [Standing credit](standing-credit.md) and [The cost of a payload](the-cost-of-a-payload.md). Figures are simulated, one run each on the seeds that we tuned on.
-[Performance](../docs/performance.md#launches-of-some-minutes) has the fresh seeds.
+[Performance](measurements-by-build.md#launches-of-some-minutes) has the fresh seeds.
 
 ## The problem
 
@@ -21,7 +21,7 @@ The limit is 4 bytes read for each one sent, with batches of eight, and a little
 
 ## The design
 
-An uploader with a backlog says `Wait` after each batch, and `Turn` when it is ready for the next. [The specification](../docs/protocol/policy.md#turns) has the rules. Nothing is refused, and a taker in trouble ignores the word.
+An uploader with a backlog says `Wait` after each batch, and `Turn` when it is ready for the next. [The specification](../crates/protocol/src/transfer/upload/rota.rs) has the rules. Nothing is refused, and a taker in trouble ignores the word.
 So every mistake ends in the earlier behaviour. That is the difference from [offers](offers-not-queues.md), where a wrong guess at a round trip stopped the download.
 
 ## What we tried

@@ -57,7 +57,7 @@ A real origin and a real player both ran under a filter that kills for `adjtimex
 
 ## What was not tried
 
-No test has run beside a real time service. Real processes take the answer from [a file](../docs/protocol/files.md), and a unit test covers the reading of the kernel's.
+No test has run beside a real time service. Real processes take the answer from [a file](../crates/runtime/src/patch/mod.rs), and a unit test covers the reading of the kernel's.
 Only Linux is asked.
 
 Later rules [mend 77001638, 90001147, 90002807 and 90003931](bugs/a-wrong-clock-alone-with-a-doubted-origin.md) as they were drawn.

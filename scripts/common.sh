@@ -15,7 +15,7 @@ TARGET=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 TOOLS=${XDG_CACHE_HOME:-$HOME/.cache}/patchswarm-tools
 # micromamba refuses a folder that anything else has written to.
 CONDA_TOOLS=$TOOLS/conda
-PATH=$PATH:/usr/sbin:/sbin:$TOOLS/bin:$CONDA_TOOLS/bin
+PATH=$PATH:/usr/sbin:/sbin:$TOOLS/bin:$CONDA_TOOLS/bin:$CONDA_TOOLS/lib/dotnet
 
 # Work that runs beside the tests holds this lock shared. The tests with deadlines wait to hold it alone.
 BUSY_LOCK=$TARGET/busy.lock

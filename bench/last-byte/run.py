@@ -3,7 +3,7 @@
 
 One origin serves `get` and `update` on loopback. Meanwhile this script keeps dropping the download from the
 cache, as a patch of ten times the machine's memory would. Each program takes its turn, and every result is compared.
-docs/performance.md has the figures.
+journal/measurements-by-build.md has the figures.
 """
 
 import argparse

@@ -33,20 +33,21 @@ def parse_arguments():
     add("--no-attacks", action="store_true", help="make the attackers honest")
     add("--seed", type=int, metavar="N", help="use this seed instead of the scenario's")
     add("--tuning", nargs="+", choices=TUNINGS, default=[BEST], help=f"default: {BEST}")
+    add("--programs", type=Path, default=PROGRAMS, metavar="DIR", help="use the programs built there")
     add("--out", type=Path, default=ROOT / "out/libtorrent", metavar="DIR", help="for the results")
     return parser.parse_args()
 
 
-def run_libtorrent(launch, folder, tuning):
+def run_libtorrent(programs, launch, folder, tuning):
     swarm = [sys.executable, HERE / "swarm.py", folder, tuning]
-    if subprocess.call([PROGRAMS / "patchswarm-links", *launch, "--folder", folder, "--", *swarm]):
+    if subprocess.call([programs / "patchswarm-links", *launch, "--folder", folder, "--", *swarm]):
         sys.exit(2)
     return json.loads((folder / "outcome.json").read_text())
 
 
-def run_patchswarm(launch, report_path):
+def run_patchswarm(programs, launch, report_path):
     """The lab hashes every output itself, and checks the other promises too."""
-    command = [PROGRAMS / "patchswarm-lab", "run", *launch, "--net", "kernel"]
+    command = [programs / "patchswarm-lab", "run", *launch, "--net", "kernel"]
     if subprocess.call([*command, "--report", report_path]) not in (0, 1):
         sys.exit(2)
     report = json.loads(report_path.read_text())
@@ -126,9 +127,9 @@ def main():
         for tuning in args.tuning if args.only != "patchswarm" else []:
             side = "libtorrent" if args.tuning == [BEST] else f"libtorrent {tuning}"
             with tempfile.TemporaryDirectory(prefix="patchswarm-libtorrent-") as folder:
-                keep(side, run_libtorrent(launch, Path(folder), tuning))
+                keep(side, run_libtorrent(args.programs.resolve(), launch, Path(folder), tuning))
         if args.only != "libtorrent":
-            keep("patchswarm", run_patchswarm(launch, args.out / f"report-{number}.json"))
+            keep("patchswarm", run_patchswarm(args.programs.resolve(), launch, args.out / f"report-{number}.json"))
     if runs:
         plot(args.out / "results.json", args.out / "waits.png")
         print(f"\nWrote results.json and waits.png in {args.out}. In brief:")

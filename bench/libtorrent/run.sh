@@ -4,5 +4,5 @@
 set -eu
 here=$(cd "$(dirname "$0")" && pwd)
 . "$here/set-up.sh"
-build
+case " $* " in *" --programs"* | *" --help "*) ;; *) build ;; esac
 exec "$here/.venv/bin/python" "$here/compare.py" "$@"

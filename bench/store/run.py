@@ -172,8 +172,8 @@ def history(top: Path, program: Path, lengthen: Path, in_folder: bool) -> None:
             for name, line in commands.items():
                 for count in [5, 5000]:
                     folder = top / str(count)
-                    # Origins poll once a second, so each command starts at a random point of that second.
-                    time.sleep(random.random())
+                    # Origins poll once a second, and the commands must not fall into step with that.
+                    time.sleep(random.random() / 5)
                     times.setdefault((name, count), []).append(measure(folder, [f"{program} {line(folder, turn)}"])[0])
     print("| command | 5 releases, ms | 5,000 releases, ms | ratio |\n| --- | --- | --- | --- |")
     for name in commands:

@@ -1,4 +1,4 @@
-# A whole studio on one machine: a store, a CDN, two origins and three seeders. docs/containers.md has the steps.
+# A whole studio on one machine: a store, a CDN, two origins and three seeders. docs/guide/deploying.md has the steps.
 name: patchswarm
 
 x-server: &server

@@ -1,4 +1,17 @@
-//! What the fuzz targets check. Each `run` panics on a finding; docs/testing.md lists the oracles.
+//! What the fuzz targets check. Each `run` panics on a finding.
+//!
+//! | target | input | must hold, besides no panic |
+//! | --- | --- | --- |
+//! | `formats` | manifests, statements, messages, proofs, keys and tickets | what parses survives a round trip; no message outgrows its limit |
+//! | `ledger` | ledgers, channels, a peer's memory, a game's ticket | no stop is lost; the owner can always sign a ledger that follows |
+//! | `text` | scenarios, lines of a record, settings | lines and settings survive a round trip |
+//! | `state` | one file of a state folder | only a damaged identity stops the player; its output is untouched |
+//! | `release` | an index, segments, and an update that is given them | no save, and nothing outside the install, is touched |
+//! | `proof` | edits and splices of honest blocks and a true proof | only the guilty peer is convicted |
+//! | `player`, `origin` | messages, links, time, jobs, corruption and restarts | the checks of the rules' tests; no endless loop |
+//! | `channel` | a neighbour's packets, and forged ones | no forgery is accepted; no timer spins; flow limits hold |
+//! | `handshake` | edits, losses and replays of datagrams | no end takes another key; an unproved address gets a third of its bytes |
+//! | `relay`, `relay_client`, `signals` | a stranger's bytes, at real sockets in a network namespace | the victim still answers |
 
 pub mod channel;
 pub mod formats;

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Open.
 
+**Family.** Updates that stop or wait.
+
 **Found by.** An independent test of the latest fixes, on the real programs.
 
 **Promises.** Z19.

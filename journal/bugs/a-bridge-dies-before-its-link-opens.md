@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Partly mended.
 
+**Family.** Late expulsions after an outage.
+
 **Found by.** Developers, when the simulator was given the real handshake's two round trips.
 
 **Promises.** 4a.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Partly mended.
 
+**Family.** Late expulsions on slow lines.
+
 **Found by.** A developer, in the trace of stress launch 77002227 and others.
 
 **Promises.** 4a.

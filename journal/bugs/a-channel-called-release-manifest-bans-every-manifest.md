@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Partly mended.
 
+**Family.** Updates that stop or wait.
+
 **Found by.** An independent test of the fixes to channels.
 
 **Promises.** U1.

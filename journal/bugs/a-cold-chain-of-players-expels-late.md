@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Open.
 
+**Family.** Late expulsions on slow lines.
+
 **Found by.** Sweeps of stress launches.
 
 **Promises.** 4a.

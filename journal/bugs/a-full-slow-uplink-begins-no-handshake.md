@@ -2,6 +2,8 @@
 
 Found as B9. Severity S2. Partly mended.
 
+**Family.** Late expulsions on slow lines.
+
 **Found by.** A simulation of `kestrel-25k` at a sixteenth of its size, and a review of the design.
 
 **Promises.** 4a, N12.

@@ -15,7 +15,7 @@ and the commit ended with 1 trying to set it aside.
 failed. The second fault needs such a disk, which the tests do not have: the tester's script shows it, and
 `a_respelled_name_that_its_folder_does_not_list_is_not_there` in `survey.rs` tests only the rule.
 
-**Cost.** On any disk, an open file whose path differs from a changed one's only in case stops an update with 6.
+**Cost.** Except on [the disks whose leases are trusted](../bindings-for-one-call.md#the-worst-gaps), an open file whose path differs from a changed one's only in case stops an update with 6.
 
 **Independent check.** An independent tester reran the first cases on exFAT: a file that was open in another case stopped the update with 6 (6 of 6),
 and a respelled pak was committed (3 of 3). 112 random updates with changed spellings left nothing wrong.

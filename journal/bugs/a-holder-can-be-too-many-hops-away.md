@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Partly mended.
 
+**Family.** Late expulsions after an outage.
+
 **Found by.** An independent tester of the core, as a lead. A developer traced it.
 
 **Promises.** 4a, Z128.

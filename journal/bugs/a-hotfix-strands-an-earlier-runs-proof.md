@@ -9,7 +9,7 @@ The same test saw that a run with no `--ticket` hands over nothing either, and w
 
 **Cause.** `testify` knows only the manifest of the release that has just been saved, and a witness needs that of its proof.
 
-**Fix.** A proof now [holds in all of a game's releases](../../docs/protocol/swarms.md#expulsions), and is named for the game. So the witness of any release hands it over.
+**Fix.** A proof now [holds in all of a game's releases](../../docs/spec/games.md#expiry-and-amnesty), and is named for the game. So the witness of any release hands it over.
 
 **Test.** `an_update_to_a_hotfix_hands_over_the_last_releases_proof`, which was an expected failure.
 

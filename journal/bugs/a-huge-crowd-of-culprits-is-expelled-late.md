@@ -2,6 +2,8 @@
 
 Found as B99. Severity S2. Open.
 
+**Family.** Late expulsions under load.
+
 **Found by.** A developer, in `mass-conviction` with more tickets.
 
 **Promises.** 4a, 4d.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Open.
 
+**Family.** Updates that stop or wait.
+
 **Found by.** A review of the fix that lets an update stay as a witness.
 
 **Promises.** None.

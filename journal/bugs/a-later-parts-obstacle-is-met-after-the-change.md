@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Partly mended.
 
+**Family.** Updates that stop or wait.
+
 **Promises.** U5, Z30.
 
 **Found by.** An independent test of installs and pre-loads.

@@ -19,5 +19,5 @@ Two earlier fixes fell short. An origin asked the other origins, the mirrors and
 
 **Cost.** `withdraw` exits with 7 until the site has been uploaded. An origin that reboots while its source is down holds up updates.
 
-What no design can end is [a limit of the ledger](../../docs/protocol/ledger.md#what-the-rules-cannot-prevent): the origin's disk and its source may both lose the withdrawal, as when a new disk follows a cache that hides its age.
+What no design can end is [a limit of the ledger](../../docs/spec/games.md#the-ledger): the origin's disk and its source may both lose the withdrawal, as when a new disk follows a cache that hides its age.
 And [`get` needs no confirmation](get-saves-a-withdrawn-patch.md), so a plain patch's origin trusts its disk.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. No fix is possible.
 
+**Family.** Wrong clocks.
+
 **Found by.** A review of the checker, which excused any time at which most servers failed.
 
 **Promises.** 5e.
@@ -10,7 +12,7 @@ Found as new. Severity S3. No fix is possible.
 
 **Cause.** An origin believed only a majority.
 
-**Fix.** [One answer now does](../../docs/protocol/clocks.md#origins) if the origin's own clocks second it. What is left is a pair of histories that no origin can tell apart:
+**Fix.** [One answer now does](../../docs/spec/checking.md#clocks) if the origin's own clocks second it. What is left is a pair of histories that no origin can tell apart:
 
 1. Its clock and a player's are 9 s ahead, and the only server that answers is true. 5e asks that the player be refused.
 2. Both clocks are right, and the only server that answers is 9 s behind. 5f asks that the player be served.

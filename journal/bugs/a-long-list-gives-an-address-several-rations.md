@@ -2,6 +2,8 @@
 
 Found as B83. Severity S3. Partly mended.
 
+**Family.** Bandwidth.
+
 **Found by.** An independent review of the known bugs.
 
 **Promises.** N2, S4.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Partly mended.
 
+**Family.** Slow downloads.
+
 **Found by.** An independent tester of the swarm's promises.
 
 **Promises.** 5a.

@@ -2,6 +2,8 @@
 
 Found as B44. Severity S3. Open.
 
+**Family.** Bandwidth.
+
 **Found by.** An independent tester of the mirrors.
 
 **Promises.** M3.

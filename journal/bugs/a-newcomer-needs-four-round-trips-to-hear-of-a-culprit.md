@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Open.
 
+**Family.** Late expulsions on slow lines.
+
 **Found by.** A review, in a launch on real processes. We did not have its scenario, and built one that shows the same.
 
 **Promises.** 4c.

@@ -2,6 +2,8 @@
 
 Found as K8. Severity S2. Partly mended.
 
+**Family.** Forgers that go free.
+
 **Found by.** An independent review, in the stress launches.
 
 **Promises.** 3b, 4b.

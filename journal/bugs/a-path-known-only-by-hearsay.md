@@ -2,6 +2,8 @@
 
 Found as K14. Severity S2. No fix is possible.
 
+**Family.** Late expulsions after an outage.
+
 **Found by.** An independent review, in the stress launches.
 
 **Promises.** 4a.
@@ -11,7 +13,7 @@ holder of some proofs in their reach, and they did not dial it again.
 Seed 77002397 seems to be of the same kind. A player with no link left was never told the address of its one way out, which others knew, and expelled after 2.8 key intervals.
 Seed 5101650 is the one launch that stays late at a key interval of 5 s and on real lines, under two salts of four: `so_does_one_whose_only_way_out_is_hearsay` in `lab/sim/tests/real_lines.rs`.
 
-**Cause.** Promise 4 conflicts with the promise that nobody can aim the swarm at a third party ([N2](../../docs/promise-list.md)). Take two histories. In one, an honest neighbour names a peer and goes, and a cut
+**Cause.** Promise 4 conflicts with the promise that nobody can aim the swarm at a third party ([N2](../../tools/independent-check/promises.toml)). Take two histories. In one, an honest neighbour names a peer and goes, and a cut
 hides that peer for some time. In the other, a liar names a victim's address and goes. Until a dial is answered, the player and all in its reach see the same in both. The cut may end at any moment,
 so to keep promise 4 in the first it must dial every two intervals, for as long as it runs. It then does so in the second, where forty bytes have bought 9,000 in every two intervals from every player, without end.
 Any limit on that is a length of cut after which the path is missed. The same goes for the number of peers that are told, since any of them may be the only one that can cross.

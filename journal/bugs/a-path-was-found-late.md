@@ -2,6 +2,8 @@
 
 Found as K14. Severity S2. Partly mended.
 
+**Family.** Late expulsions after an outage.
+
 **Found by.** An independent review, in the stress launches.
 
 **Promises.** 4a.

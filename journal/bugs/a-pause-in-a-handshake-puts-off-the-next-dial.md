@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Open.
 
+**Family.** Late expulsions after an outage.
+
 **Found by.** A developer, in [a sweep of stress launches](../ten-thousand-launches.md).
 
 **Promises.** 4c.

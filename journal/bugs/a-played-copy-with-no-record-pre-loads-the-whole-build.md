@@ -2,6 +2,8 @@
 
 Found as B112. Severity S3. Partly mended.
 
+**Family.** Nuisances.
+
 **Found by.** A review of the project's own caveats.
 
 **Promises.** U2, P3.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Partly mended.
 
+**Family.** Nuisances.
+
 **Found by.** An independent test of the core.
 
 **Promises.** None.
@@ -12,6 +14,6 @@ Found as new. Severity S3. Partly mended.
 
 **What was tried.** Deleting the proofs of all but the last three releases. An independent test then resumed a beta after three hotfixes, with no origin in reach, and its culprit was let in again: a list without proofs lapses. That breaks promise 4b, so the change was undone.
 
-**Fix.** A game's releases now share their proofs, and each [lapses](../../docs/protocol/swarms.md#expulsions) after 90 days and is deleted.
+**Fix.** A game's releases now share their proofs, and each [lapses](../../docs/spec/games.md#expiry-and-amnesty) after 90 days and is deleted.
 
 **Still open.** A state folder keeps the proofs of every plain patch that it has fetched, up to 50 MB for each heavily attacked one. The expected failure is `the_proofs_of_old_releases_do_not_pile_up`.

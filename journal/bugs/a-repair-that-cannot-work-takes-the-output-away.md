@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Partly mended.
 
+**Family.** Updates that stop or wait.
+
 **Found by.** An independent test of installs and launchers.
 
 **Promises.** Z80.

@@ -24,4 +24,4 @@ Nor would it help if only following origins refused the old key's amendments. Th
 
 **Why it stays.** For an install that has not seen the handover no fix is possible: it is shown the very bytes that it would see if there had been no theft.
 
-**With the ledger.** Amendments are entries of the ledger, which only the present key can sign, and a retired key's new withdrawal is void. The test is `a_retired_key_can_neither_withdraw_nor_amend_its_releases`. A new player who reaches only the thief cannot know of the handover, which is one of [the ledger's limits](../../docs/protocol/ledger.md#what-the-rules-cannot-prevent).
+**With the ledger.** Amendments are entries of the ledger, which only the present key can sign, and a retired key's new withdrawal is void. The test is `a_retired_key_can_neither_withdraw_nor_amend_its_releases`. A new player who reaches only the thief cannot know of the handover, which is one of [the ledger's limits](../../docs/spec/games.md#the-ledger).

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Partly mended.
 
+**Family.** Servers.
+
 **Found by.** An independent test of the transport.
 
 **Promises.** N1.

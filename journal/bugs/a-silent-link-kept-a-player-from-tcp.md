@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Partly mended.
 
+**Family.** Late expulsions after an outage.
+
 **Found by.** An independent tester of the promises, on real processes. An independent tester of the fixes found the firewall that comes before a verdict.
 
 **Promises.** 4a.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Partly mended.
 
+**Family.** Late expulsions under load.
+
 **Found by.** An independent tester of the swarm's promises, from the code.
 
 **Promises.** 4c.

@@ -24,4 +24,4 @@ and `one_old_vote_does_not_have_a_thawed_origin_refuse_a_newcomer` in `crates/pr
 
 **Cost.** About 40 KB at an origin. Liars that are an origin's only players can now get a slow clock served, and not only a fast one. An independent test found that a second origin with any wrong time lets honest players do so too. Requiring that the sign tell the winning time has not been tried.
 
-**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. The kernel's flag now only feeds a warning. `a_long_freeze_of_an_origin_strands_nobody` in `lab/sim/tests/clocks.rs` has the restart too. An origin that names no time server is believed, which is [a stated limit](../../docs/protocol/clocks.md#limits): by default its right players correct themselves and finish.
+**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. The kernel's flag now only feeds a warning. `a_long_freeze_of_an_origin_strands_nobody` in `lab/sim/tests/clocks.rs` has the restart too. An origin that names no time server is believed, which is [a stated limit](../../docs/spec/checking.md#clocks): by default its right players correct themselves and finish.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Open.
 
+**Family.** Bandwidth.
+
 **Found by.** Trials of [queues that drop](../queues-that-drop.md).
 
 **Promises.** None.

@@ -2,6 +2,8 @@
 
 Found as K17. Severity S3. Partly mended.
 
+**Family.** Wrong clocks.
+
 **Found by.** The independent review of what the documents admitted.
 
 **Promises.** 5e.

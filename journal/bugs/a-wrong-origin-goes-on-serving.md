@@ -28,4 +28,4 @@ That is tested by `a_synchronised_origin_decides_whatever_seeders_and_another_or
 
 **Cost.** [A synchronised origin that is wrong is believed](a-time-service-does-not-notice-a-freeze.md).
 
-**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. Such an origin still serves, and reports its clock, but its stamps no longer rest on that clock, and the checker holds it to every promise. `an_idle_origin_reports_a_wrong_clock_and_its_repair_within_an_interval_and_goes_on_serving` in `crates/protocol/tests/rules/origin_clocks.rs` shows it. An origin that names no time server is believed, which is [a stated limit](../../docs/protocol/clocks.md#limits): by default its right players correct themselves and finish.
+**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. Such an origin still serves, and reports its clock, but its stamps no longer rest on that clock, and the checker holds it to every promise. `an_idle_origin_reports_a_wrong_clock_and_its_repair_within_an_interval_and_goes_on_serving` in `crates/protocol/tests/rules/origin_clocks.rs` shows it. An origin that names no time server is believed, which is [a stated limit](../../docs/spec/checking.md#clocks): by default its right players correct themselves and finish.

@@ -9,7 +9,7 @@ Found as new. Severity S1. Mended.
 **Cause.** A game of ten files or fewer need only keep a program, since [it can lose most of its files in an ordinary release](../guarding-a-release.md).
 
 **Fix.** An add-on of a program and a large pak is, file for file, a version whose data was packed anew. So both are refused: `release` names what players would lose, and the studio confirms it once with `--force`.
-[The rule](../../docs/protocol/files.md#whether-a-release-is-the-same-game) weighs the game's data apart from its code, for games of any size. A first fix refused only builds of under a quarter of the game's size.
+[The rule](../../crates/update/src/format/kinship.rs) weighs the game's data apart from its code, for games of any size. A first fix refused only builds of under a quarter of the game's size.
 
 **Test.** `a_large_add_on_with_the_games_program_is_refused`, which was the expected failure, and `an_add_on_with_a_small_games_program_needs_the_studios_word`.
 

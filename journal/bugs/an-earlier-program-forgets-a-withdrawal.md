@@ -2,6 +2,8 @@
 
 Found as B76. Severity S1. No fix is possible.
 
+**Family.** Withdrawals and stolen keys.
+
 **Found by.** An independent review of the known bugs.
 
 **Promises.** W4.

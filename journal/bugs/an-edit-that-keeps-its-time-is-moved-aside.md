@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. No fix is possible.
 
+**Family.** Nuisances.
+
 **Found by.** An independent reader of the check of promises.
 
 **Promises.** F3.

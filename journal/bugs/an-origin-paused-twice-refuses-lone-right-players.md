@@ -18,4 +18,4 @@ So it did when, in place of the second pause, two players that were an hour ahea
 
 **Cost.** None.
 
-**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. `the_first_stamp_after_any_change_of_an_origins_clock_is_true` in `crates/protocol/tests/rules/origin_clocks.rs` has two freezes in a row. An origin that names no time server is believed, which is [a stated limit](../../docs/protocol/clocks.md#limits): by default its right players correct themselves and finish.
+**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. `the_first_stamp_after_any_change_of_an_origins_clock_is_true` in `crates/protocol/tests/rules/origin_clocks.rs` has two freezes in a row. An origin that names no time server is believed, which is [a stated limit](../../docs/spec/checking.md#clocks): by default its right players correct themselves and finish.

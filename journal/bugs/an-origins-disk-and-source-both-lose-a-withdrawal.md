@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. No fix is possible.
 
+**Family.** Withdrawals and stolen keys.
+
 **Found by.** The model of [the ledger](../the-ledger.md). It is what remains of [an earlier bug](a-lone-origin-with-an-empty-disk-says-yes.md).
 
 **Promises.** 8b.

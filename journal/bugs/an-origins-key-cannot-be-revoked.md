@@ -2,6 +2,8 @@
 
 Found as B81. Severity S1. No fix is possible.
 
+**Family.** Withdrawals and stolen keys.
+
 **Found by.** An independent review of the manual's caveats.
 
 **Promises.** 3a, 8a.
@@ -10,7 +12,7 @@ Found as B81. Severity S1. No fix is possible.
 
 **Cause.** A manifest names its origins' keys and its admission key for good, so that anyone can check a proof with the manifest alone.
 
-**Fix.** [`revoke`](../../docs/stolen-keys.md) stops the key in the ledger, withdraws every release that names it, and signs the live ones again with a new key. `release --new-origin-key N` still replaces a key for later releases alone.
+**Fix.** [`revoke`](../../docs/guide/keys.md) stops the key in the ledger, withdraws every release that names it, and signs the live ones again with a new key. `release --new-origin-key N` still replaces a key for later releases alone.
 
 **Test.** `a_sealed_release_goes_on_under_a_new_origins_key_and_admission_key` and `a_game_with_no_store_replaces_its_origins_key_and_releases_on`.
 

@@ -2,6 +2,8 @@
 
 Found as B107. Severity S2. No fix is possible.
 
+**Family.** Updates that stop or wait.
+
 **Found by.** An independent review of the known bugs.
 
 **Promises.** 5a, 5c.

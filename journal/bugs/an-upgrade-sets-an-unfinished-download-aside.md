@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. No fix is possible.
 
+**Family.** Nuisances.
+
 **Found by.** An independent tester of the operator's tools.
 
 **Promises.** X16.

@@ -2,6 +2,8 @@
 
 Found as K19 (j). Severity S3. Partly mended.
 
+**Family.** Slow downloads.
+
 **Found by.** The independent review of what the documents admitted.
 
 **Promises.** 7a.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Partly mended.
 
+**Family.** Nuisances.
+
 **Found by.** An independent tester of the promises, and one of the fixes to files.
 
 **Promises.** L5.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Partly mended.
 
+**Family.** Slow downloads.
+
 **Found by.** A developer, in fresh stress launches with every attack.
 
 **Promises.** 5a.

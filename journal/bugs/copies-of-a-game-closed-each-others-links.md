@@ -18,7 +18,7 @@ once; a second tester found that gap.
 **Cost.** A game that is merely moved, or whose computer is renamed, also becomes a new peer, and its launcher must ask for a new ticket. Clones with
 the same name and path, or that are given the same ticket, are still one peer. So are copies with tickets that an older program installed.
 A seeder's state folder is no part of a game, and is not looked at in this way: its ticket names its key, and it may well be moved. A tester ran two seeders on copies of one, and they closed each other's links about four times a second.
-No page promised otherwise, and [the operator's guide](../../docs/operations.md#with-systemd) now warns of it.
+No page promised otherwise, and [the operator's guide](../../docs/guide/deploying.md#systemd) now warns of it.
 
 **Independent check.** An independent tester updated two copies at once in 14 s, and a game that was copied and moved in mid-download resumed as two new peers. But
 copies of a game that was installed before this fix keep one identity at every later update (3 of 3).

@@ -2,11 +2,14 @@
 
 Found as K15, H3. Severity S2. Partly mended.
 
+**Family.** Late expulsions on slow lines.
+
 **Found by.** Independent reviews, in the stress launches and on real processes.
 
 **Promises.** 4a.
 
 **How it showed.** Behind two tiers of players with uplinks of 0.5 Mbit/s, and with keys every 2 s, expulsion took 2.0 to 2.4 intervals on real processes. Some stress launches in the simulator are late too.
+[Two later histories](../checking-a-studio.md#the-ten-before), on full cores and with no origin in reach, took 2.2 intervals for one bad block. Whether that has the same cause is not known.
 
 **Cause.** A witness with no holder beside it sent whole blocks to its neighbours, two in every quarter of an interval. That is more than such a line carries, and proofs and tag pages go in the same lane.
 

@@ -2,6 +2,8 @@
 
 Found as K15. Severity S2. Partly mended.
 
+**Family.** Late expulsions on slow lines.
+
 **Found by.** An independent review, in the stress launches.
 
 **Promises.** 4a.

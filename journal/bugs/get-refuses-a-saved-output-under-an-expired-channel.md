@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Open.
 
+**Family.** Nuisances.
+
 **Found by.** An independent test of the fixes.
 
 **Promises.** X10.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Open.
 
+**Family.** Late expulsions on slow lines.
+
 **Found by.** A developer, in fresh stress launches with every attack.
 
 **Promises.** 3b.

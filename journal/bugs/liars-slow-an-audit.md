@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Partly mended.
 
+**Family.** Late expulsions on slow lines.
+
 **Found by.** An independent check of the audits. A developer found the colluding parents, in the trace of a stress launch.
 
 **Promises.** 4a, Z128.

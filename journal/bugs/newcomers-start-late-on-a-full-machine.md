@@ -2,6 +2,8 @@
 
 Found as R1, R2, H5. Severity S2. No fix is possible.
 
+**Family.** Late expulsions under load.
+
 **Found by.** Independent reviews, in launches on real processes.
 
 **Promises.** 4c.

@@ -8,7 +8,7 @@ Found as C2, K9, H2. Severity S2. Mended.
 
 **Cause.** Only a failed MAC opened an accusation. Without a key, a victim had to fill the generation, fail its hash and fetch it again. The checker started no clock until then.
 
-**Fix.** [Audits](../../docs/protocol/expulsion.md#auditing). A witness blends a generation's overdue blocks at random, and sends holders one short hash. On a mismatch it narrows that down
+**Fix.** [Audits](../../docs/spec/checking.md#auditing). A witness blends a generation's overdue blocks at random, and sends holders one short hash. On a mismatch it narrows that down
 to a column, and is sent the chunk of the patch that the column depends on. It checks that against the manifest, and builds the proofs itself. So a holder's word releases nothing and convicts
 nobody, and no witness can be blamed for a good block. Every neighbour is asked, within a budget, since a lie that all is well cannot be detected, and those that lack the generation pass the audit on.
 The checker's clock now starts at the injection whenever a sound seeder is linked, and `no_key_beside_seeder` is gone.

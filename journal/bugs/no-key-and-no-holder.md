@@ -2,6 +2,8 @@
 
 Found as C2, C3, B42. Severity S2. No fix is possible.
 
+**Family.** Late expulsions after an outage.
+
 **Found by.** The independent review of the checker and the tests.
 
 **Promises.** 4a.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Open.
 
+**Family.** Nuisances.
+
 **Found by.** An independent tester, while checking every promise.
 
 **Promises.** E2.

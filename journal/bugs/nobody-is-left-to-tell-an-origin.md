@@ -11,7 +11,7 @@ origin came back, and newcomers saved the patch.
 just as if there had been no withdrawal. To refuse then would stop every launch after an origin's restart.
 
 **At first.** None seemed possible in the peers. The statement's file reaches the origin if it is put beside its manifest, as [the
-guide](../../docs/operations.md#changing-a-launch) says. `withdraw` prints `no answer` for each origin that needs it.
+guide](../../docs/guide/servers.md#add-or-move-an-origin) says. `withdraw` prints `no answer` for each origin that needs it.
 
 **Test.** Those of the last fix.
 

@@ -10,7 +10,7 @@ same. So a rehearsal would have passed.
 **Cause.** Earlier fixes had added five messages and a field, but the handshake still said version 1. A message that a peer cannot read costs its
 sender the link.
 
-**Fix.** The handshake says version 2, and [the guide](../../docs/operations.md#upgrading) says how to upgrade. To speak both versions would have
+**Fix.** The handshake says version 2, and [the guide](../../docs/guide/servers.md#stopping-and-restarting) says how to upgrade. To speak both versions would have
 meant doing without those fixes towards anyone who claims to be old.
 
 **Test.** `a_peer_of_the_first_version_does_not_link` in `crates/cli/tests/commands/statements.rs`.

@@ -10,7 +10,7 @@ nobody finished. In seed 908709 a single wrong origin stranded a player, though 
 **Cause.** One other origin, or most seeders, outweighed any number of players. And the vote took the median of all clocks, which is the
 origin's own if as many are ahead of it as behind. The generator threw away every launch with two wrong origins.
 
-**Fix.** [One rule](../../docs/protocol/clocks.md): refuse a clock that the evidence shows to be wrong, and serve where it leaves two times
+**Fix.** [One rule](../../docs/spec/checking.md#clocks): refuse a clock that the evidence shows to be wrong, and serve where it leaves two times
 open. Every neighbour has one vote, and each side is weighed against the origin's backers alone. So that liars cannot
 make a wrong origin the more credible, a peer believes one that doubts itself if its own seeders agree. The checker's copy of the vote follows.
 `--wrong-origins` draws the launches that were thrown away.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Open.
 
+**Family.** Late expulsions after an outage.
+
 **Found by.** A developer, in the random launches with hotfixes.
 
 **Promises.** 4a, 4c, 5e.

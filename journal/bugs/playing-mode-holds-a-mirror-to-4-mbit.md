@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Partly mended.
 
+**Family.** Bandwidth.
+
 **Found by.** An independent test of the clients and libraries.
 
 **How it showed.** A player with only a mirror and `--playing` got 3.8 Mbit/s of a line of 60, for good.

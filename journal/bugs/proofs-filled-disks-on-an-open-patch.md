@@ -2,6 +2,8 @@
 
 Found as K19i. Severity S2. Partly mended.
 
+**Family.** Forgers that go free.
+
 **Found by.** An independent review. An independent tester of the fixes then found what the first one had cost.
 
 **Promises.** 4a, 4b, 4g.

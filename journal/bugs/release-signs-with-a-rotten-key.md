@@ -12,7 +12,7 @@ Found as new. Severity S1. Mended.
 
 **Fix.** Each key is compared with the manifest in its folder. If that has none, it is compared with the launches in the folders beside it that share its admission key or its first origin's. A key that differs gives exit 4.
 
-The studio's keys are now written in [format 3](../../docs/formats.md), which has a check, so every command refuses one whose digits have changed.
+The studio's keys are now written in [format 3](../../docs/spec/formats.md), which has a check, so every command refuses one whose digits have changed.
 
 **Test.** `a_key_that_the_manifest_beside_it_contradicts_signs_nothing` and `a_rotten_key_signs_nothing_though_no_manifest_lies_near`.
 

@@ -2,6 +2,8 @@
 
 Found as C3, J13, K16, B43. Severity S2. Partly mended.
 
+**Family.** Forgers that go free.
+
 **Found by.** Independent reviews.
 
 **Promises.** 4a, 4e.
@@ -13,7 +15,7 @@ Found as C3, J13, K16, B43. Severity S2. Partly mended.
 **Fix.** [Audits](no-deadline-without-keys.md) convict the signers of bad blocks within an interval, which also frees their room. Nothing that was asked for leaves memory unless the download has had no
 room to go on for a whole interval, beside a neighbour with blocks to offer. By then the likeliest holders have been asked. What goes is drawn by lot.
 
-It goes to a shelf on disk (`transfer/shelf.rs`), which outlasts a restart and counts towards the cap of promise 6b. It comes back when memory has room, or when its generation is whole. Twenty such polluters are now all convicted.
+It goes to a shelf on disk (`transfer/gate/shelf.rs`), which outlasts a restart and counts towards the cap of promise 6b. It comes back when memory has room, or when its generation is whole. Twenty such polluters are now all convicted.
 
 That mends every case with a key or an honest holder in reach. With [neither](no-key-and-no-holder.md), the shelf can fill too, and the ways to drop nothing all fail.
 

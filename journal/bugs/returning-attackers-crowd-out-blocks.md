@@ -2,6 +2,8 @@
 
 Found as B94. Severity S3. Partly mended.
 
+**Family.** Slow downloads.
+
 **Found by.** A developer, while running the known stress launches again.
 
 **Promises.** 5a.

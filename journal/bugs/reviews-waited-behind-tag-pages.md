@@ -2,6 +2,8 @@
 
 Found as B94. Severity S2. Partly mended.
 
+**Family.** Late expulsions on slow lines.
+
 **Found by.** A developer, in the trace of stress launch 61000302.
 
 **Promises.** 4a.

@@ -4,7 +4,7 @@ Found as new. Severity S3. Mended.
 
 **Found by.** An independent tester of the operator's tools, as a lead.
 
-**How it showed.** After a withdrawal, each seeder cost the origin about 2 ms of processor time a second. For the brief's 8,000 that is 15 of an origin's 16 cores, and 8,000 calls a second where [278 were measured](../../docs/capacity.md#origins).
+**How it showed.** After a withdrawal, each seeder cost the origin about 2 ms of processor time a second. For the brief's 8,000 that is 15 of an origin's 16 cores, and 8,000 calls a second where [278 were measured](../sizing-a-launch.md#origins).
 Such an origin may be slow to tell a player who comes later (W5), and an update that hears from nobody at its last look goes ahead. That is arithmetic: no run has had so many seeders, and none showed a player that was not told.
 
 **Cause.** A source with a withdrawal calls every origin once a second, [in case that has lost its state](a-new-origin-was-not-told-of-a-withdrawal.md). It does so however many others do, and however often the origin has answered.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Open.
 
+**Family.** Slow downloads.
+
 **Found by.** An independent test of the swarm's promises.
 
 **How it showed.** Beside four players with 1 Mbit/s up, `--playing` took 2.7 to 5.9 Mbit/s of a line of 20, and 10.4 alone. Beside two, a player that was given a deadline of 12 s took 25 of 30 MB from a mirror while the origin idled, in three runs of four.

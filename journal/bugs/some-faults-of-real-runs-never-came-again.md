@@ -2,6 +2,8 @@
 
 Found as B89, B97, B98, B104, B110. Severity S2. Open.
 
+**Family.** Late expulsions under load.
+
 **Found by.** Independent checks of histories, and large runs of real processes.
 
 **Promises.** 3b, 4a.

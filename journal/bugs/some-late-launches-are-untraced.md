@@ -2,6 +2,8 @@
 
 Found as B17, B93, B95, B100, B101. Severity S2. Open.
 
+**Family.** Late expulsions under load.
+
 **Found by.** A developer, in a sweep of 20,000 fresh stress launches from seed 44000000.
 
 **Promises.** 3b, 4a, 4c.

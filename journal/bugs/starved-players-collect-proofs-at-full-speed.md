@@ -2,6 +2,8 @@
 
 Found as B16, B87. Severity S2. Partly mended.
 
+**Family.** Late expulsions under load.
+
 **Found by.** [A run of 50,000 real players](../fifty-thousand.md#50000-peers-do-not-fit-on-2048-cores) on machines that were too few.
 
 **Promises.** 3b, 4a.
@@ -19,5 +21,5 @@ That time does not count as a sender's silence, unless no block at all has come 
 
 **Cost.** A staller keeps its link for longer beside a starved player, or one whose neighbours mostly collude. Its requests are still cancelled after 5 s.
 
-**Still open.** While most players lack processor time, expulsions and proofs are late by many key intervals. The run of 50,000 real players that collapsed in this way has not been repeated.
+**Still open.** While most players lack processor time, expulsions and proofs are late by many key intervals. With [more time for each peer](../fifty-thousand-on-a-slower-clock.md), 50,000 real players did not collapse.
 The expected failure is `starved_players_expel_in_time`.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Partly mended.
 
+**Family.** Slow downloads.
+
 **Found by.** An independent tester of the fixes.
 
 **Promises.** 5a.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. No fix is possible.
 
+**Family.** Forgers that go free.
+
 **Found by.** A developer, while mending [the same after a plain restart](a-restart-freed-a-polluter.md).
 
 **Promises.** 4a, 4e.

@@ -31,4 +31,4 @@ them can see, other than by that amount. Take `S` as 500 ms.
 Every clock reads the same at every event in both, so any protocol does the same in both, and breaks one of the promises. The evidence is as one-sided as it can
 be, seven clocks to one, so we refuse. To serve would be to allow `2S` in every swarm whose clocks are right.
 
-**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. `a_slow_clock_within_the_skew_finishes_though_all_others_are_fast` in `lab/sim/tests/wrong_origins.rs` now passes. An origin that names no time server is believed, which is [a stated limit](../../docs/protocol/clocks.md#limits): by default its right players correct themselves and finish.
+**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. `a_slow_clock_within_the_skew_finishes_though_all_others_are_fast` in `lab/sim/tests/wrong_origins.rs` now passes. An origin that names no time server is believed, which is [a stated limit](../../docs/spec/checking.md#clocks): by default its right players correct themselves and finish.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Partly mended.
 
+**Family.** Late expulsions on slow lines.
+
 **Found by.** A review of the design, in stress launches such as 77000161 and 78004693.
 
 **Promises.** 4a.

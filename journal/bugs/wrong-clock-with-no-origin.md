@@ -2,6 +2,8 @@
 
 Found as K17, C7. Severity S3. No fix is possible.
 
+**Family.** Wrong clocks.
+
 **Found by.** The independent reviews of what the documents admitted; and of the checker and the tests.
 
 **Promises.** 5e.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the flow model on variants of scenarios/kestrel-nat.toml, for docs/capacity.md.
+"""Runs the flow model on variants of scenarios/kestrel-nat.toml, for journal/sizing-a-launch.md.
 
 usage: lab/model/capacity.py PATCHSWARM_LAB CHART.png [ONE_IN] > capacity.json
 

@@ -1,4 +1,4 @@
-"""Uses a patchswarm program carelessly or with ill will, and compares what happens with docs/commands.md."""
+"""Uses a patchswarm program carelessly or with ill will, and compares what happens with docs/reference.md."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""The manifest, the layout, proofs and key chains, from docs/formats.md alone."""
+"""The manifest, the layout, proofs and key chains, from docs/spec/formats.md alone."""
 
 import functools
 import struct

@@ -1,4 +1,4 @@
-"""Lying mirrors cost only time (docs/mirrors.md), and a withdrawal stops a launch and deletes nothing (docs/operations.md)."""
+"""Lying mirrors cost only time (docs/guide/cdn.md), and a withdrawal stops a launch and deletes nothing (docs/guide/rollouts.md)."""
 
 import os
 import re

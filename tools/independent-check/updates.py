@@ -30,8 +30,9 @@ def builds():
         if number:
             olds = " ".join(f"--from v{old}" for old in range(number))
             keys = "--publisher-key r1/publisher.key" if number == 2 else ""
-            address = publish(f"v{number}", f"r{number}", f"{olds} {keys} --number {number} --level 1", "release")
-            Run(f"origin r{number}/public/release.manifest r{number}/public --key r{number}/origin-0.key --listen {address}")
+            drops = "--drop *" * bool(keys)
+            address = publish(f"v{number}", f"r{number}", f"{olds} {keys} --number {number} --level 1 {drops}", "release")
+            Run(f"origin r{number}/public/release.manifest r{number}/public --key r{number}/origin-0.key --listen {address} --trust-disk")
     return versions
 
 
@@ -163,7 +164,7 @@ def edited_during_the_last_check():
     write("v1/zeros.pak", b"")
     os.truncate("v1/zeros.pak", 1500 * MIB)
     address = publish("v1", "r", "--from v0 --level 1", "release")
-    Run(f"origin r/public/release.manifest r/public --key r/origin-0.key --listen {address}")
+    Run(f"origin r/public/release.manifest r/public --key r/origin-0.key --listen {address} --trust-disk")
     install(SAVES)
     run = Run("update r/public/release.manifest --install game")
     run.until("planned")
@@ -199,7 +200,7 @@ def modded_large_archive():
     write("v1/big.pak", big[:MIB] + os.urandom(MIB) + big[2 * MIB :])
     write("game/big.pak", big[: 100 * MIB] + mod + big[100 * MIB + len(mod) :])
     address = publish("v1", "r", "--from v0 --level 1", "release")
-    Run(f"origin r/public/release.manifest r/public --key r/origin-0.key --listen {address}")
+    Run(f"origin r/public/release.manifest r/public --key r/origin-0.key --listen {address} --trust-disk")
     run = Run("update r/public/release.manifest --install game")
     run.code()
     expect(any(mod in (read(path) or b"") for path in Path("game").rglob("*")), "the mod is kept", run)

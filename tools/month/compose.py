@@ -1,4 +1,4 @@
-"""The commands of docs/containers.md, with each of deploy/compose's services in a network namespace in place of a container."""
+"""The commands of docs/guide/deploying.md, with each of deploy/compose's services in a network namespace in place of a container."""
 
 import itertools
 import json
@@ -84,7 +84,7 @@ def play() -> None:
     for path in (TOP / "deploy/compose").glob("[a-z]*.*"):
         shutil.copy(path, ".")
     build, project, pin = {"bin/game": noise(1 << 20)}, None, ""
-    for line in commands_in("docs/containers.md", "A whole studio with Compose"):
+    for line in commands_in("docs/guide/deploying.md", "A whole studio with Compose"):
         if not line.startswith("docker compose "):
             Process(shlex.join(["sh", "-ec", line])).end()
             continue

@@ -16,7 +16,7 @@ from world import World, ask, call, commands_in, credentials, make_certificate
 
 def the_manuals_commands(game: Game) -> Process:
     """Returns the origin."""
-    lines, servers = commands_in("docs/serve.md", "From nothing to an install"), []
+    lines, servers = commands_in("docs/guide/servers.md", "From nothing to an install"), []
     check(len(lines) <= 6, f"it takes {len(lines)} commands")
     game.build("1.0", None, {"bin/game": noise(1 << 20), "data/rules.txt": b"speed = 1\n"})
     Path("login.token").write_text(f"\ufeff{game.world.login.token('ann')}\r\n")

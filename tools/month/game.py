@@ -104,7 +104,7 @@ class Game:
             return b""
 
     def listed(self) -> list[str]:
-        """The keys in the list beside the live channel, read as docs/formats.md describes it."""
+        """The keys in the list beside the live channel, read as docs/spec/formats.md describes it."""
         if not (data := self.list_file()):
             return []
         rest, keys = iter(data[len("patchswarm seeders 2\n") + 32 :]), []

@@ -8,19 +8,24 @@ import compose
 import first_day
 import fleet
 import hosted_month
+import launchers
+import outage
+import tutorial
 import waits
 from processes import workplace
 from world import World
 
+ALONE = {"compose": compose.play, "tutorial": tutorial.play}
 IN_A_WORLD = {"first_day": first_day.play, "month": hosted_month.play, "bans": bans.play, "waits": waits.play, "fleet": fleet.play}
+IN_A_WORLD |= {"outage": outage.play} | launchers.SCENES
 
 
 def main() -> None:
     programs, scene = sys.argv[1:]
     began = time.monotonic()
     with workplace(programs, scene):
-        if scene == "compose":
-            compose.play()
+        if scene in ALONE:
+            ALONE[scene]()
         else:
             IN_A_WORLD[scene](World())
     print(f"{time.monotonic() - began:5.0f} s  ok  {scene}", flush=True)

@@ -1,4 +1,4 @@
-"""A studio's month, on real processes. docs/launch-day.md walks through the same steps, and scripts/test-month runs this.
+"""A studio's month, on real processes. docs/guide/without-a-store.md walks through the same steps, and scripts/test-month runs this.
 
 The studio has only the shipped commands and a static web server. The servers are started once, and players do not wait for them.
 """

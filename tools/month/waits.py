@@ -68,7 +68,7 @@ def the_cdn_makes_up_for_the_seeders(game: Game, seeders: list[Process]) -> None
     updates = {f"slow-{it}": game.begin(f"slow-{it}", options="--down-mbit 100") for it in range(6)}
     launch = game.launch_when(alarm, "the alarm")
     print(alarm(launch))
-    check(launch["verdict"] == "trouble" and "no least speed is set" in alarm(launch), f"{launch}")
+    check(launch["verdict"] == "trouble" and "no minimum speed is set" in alarm(launch), f"{launch}")
     check(re.search("No seeder is running|Every seeder has stopped", alarm(launch)), "the alarm does not name the cause")
     check("their lines have room" in page(), "the page does not show the alarm")
 
@@ -77,10 +77,10 @@ def the_cdn_makes_up_for_the_seeders(game: Game, seeders: list[Process]) -> None
     for name, update in updates.items():
         check(game.finish(name, update, "2.0")["mirror_bytes"] > 0, f"the CDN has not helped {name}")
         update.expect("mirror_used", reason="behind")
-    print(f"with a least speed of 50 Mbit/s, all had finished after {time.monotonic() - began:.0f} s")
+    print(f"with a minimum speed of 50 Mbit/s, all had finished after {time.monotonic() - began:.0f} s")
     launch = game.launch_when(lambda it: not alarm(it) and it["players"]["finished"] == len(updates), "the end of the alarm", 1)
     check(launch["least_mbit"] == 50 and launch["bill"]["mirror_bytes"] > 60 << 20, f"{launch}")
-    check(json.loads(run("launch --least-mbit settings --json"))["least_mbit"] == 0, "the least speed stays")
+    check(json.loads(run("launch --least-mbit settings --json"))["least_mbit"] == 0, "the minimum speed stays")
 
 
 def play(world: World) -> None:

@@ -17,7 +17,7 @@ from world import DEEDS, ORIGIN, PLAYER, PROGRAMS, SEEDER, Process, launch, lay_
 
 SECONDS, PATCH_MIB = int(sys.argv[1]), 32
 MANIFEST = "launch/patch.manifest"
-# docs/capacity.md has the first two. A player's limits in docs/protocol/policy.md add up to more than the third.
+# journal/sizing-a-launch.md has the first two. A player's limits in crates/protocol/src/lib.rs add up to more than the third.
 MEMORY_MIB = {"origin": 512, "seeder": 1024, "player": 512}
 NEWCOMER_GAP_S, NEWCOMER_LIMIT_S = 15, 120
 AT_SOURCES = ["malformed_requests", "mutated_frames", "unread_pings", "unfinished_frames", "frames_for_slow_readers"]

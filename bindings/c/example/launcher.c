@@ -1,9 +1,9 @@
-// A launcher in one page: it trusts one publisher, shows progress, and obeys the keyboard.
+// A launcher that runs single jobs, for plain patches and for studios that sign their own tickets. game.c is simpler.
 //
 //   launcher get MANIFEST PUBLISHER PATH [TICKET]
 //   launcher update|fetch|status CHANNEL PUBLISHER PATH [TICKET]
 //
-// docs/launcher.md says how to build it. A real launcher has the publisher's key built in, gets its
+// docs/guide/launchers.md says how to build it. A real launcher has the publisher's key built in, gets its
 // ticket from the studio's accounts and, on Windows, converts its paths to UTF-8.
 
 #include <inttypes.h>
@@ -14,7 +14,7 @@
 
 #include "patchswarm.h"
 
-static const char KEYS[] = "type pause, resume, slow, fast, play, idle, stop or cancel, then Enter";
+static const char KEYS[] = "type pause, resume, slow, fast, play, idle, install, stop or cancel, then Enter";
 
 // The keyboard's thread cannot be woken, so it must learn when the job is gone.
 static pthread_mutex_t job_lock = PTHREAD_MUTEX_INITIALIZER;
@@ -32,6 +32,7 @@ static void *obey_the_keyboard(void *unused) {
         else if (!strcmp(word, "play")) patchswarm_set_playing(job, true);
         else if (!strcmp(word, "idle")) patchswarm_set_playing(job, false);
         else if (!strcmp(word, "stop")) patchswarm_stop(job);
+        else if (!strcmp(word, "install")) patchswarm_install(job);
         else if (!strcmp(word, "anyway")) patchswarm_go_on_unconfirmed(job);
         else if (!strcmp(word, "cancel")) patchswarm_cancel(job);
         else if (!strcmp(word, "ticket")) puts(patchswarm_set_ticket(job, ticket) ? patchswarm_last_error() : "thanks");
@@ -75,6 +76,7 @@ static int fail(PatchswarmCode code, const char *message) {
 int main(int argc, char **argv) {
     if (argc < 5) return fail(PATCHSWARM_CODE_USAGE, "give get, update, fetch or status, MANIFEST, PUBLISHER and PATH");
     bool is_update = !strcmp(argv[1], "update");
+    const char *linger = getenv("LAUNCHER_LINGER_S");
     PatchswarmOptions options = {
         .size = sizeof options,
         .manifest = argv[2],
@@ -84,7 +86,7 @@ int main(int argc, char **argv) {
         .state = "launcher.state",
         .listen = getenv("LAUNCHER_LISTEN"),
         .parts = getenv("LAUNCHER_PARTS"), // Such as "windows,french".
-        .linger_s = 1, // A real launcher stays for as long as it is open.
+        .linger_s = linger ? strtoull(linger, NULL, 10) : 1, // A real launcher stays for as long as it is open.
     };
 
     char key[65];

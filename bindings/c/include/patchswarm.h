@@ -1,5 +1,6 @@
-// patchswarm's C interface: downloads a patch, or updates a game, on threads of its own.
-// docs/launcher.md is the guide. Strings are UTF-8 on every system, and end in a zero byte.
+// patchswarm's C interface: updates and shares a game, or downloads a patch, on threads of its own.
+// Begin with patchswarm_open. docs/guide/launchers.md is the guide.
+// Strings are UTF-8 on every system, and end in a zero byte.
 //
 // Generated from the Rust source by `UPDATE_HEADER=1 cargo test -p patchswarm-c`; do not edit it.
 
@@ -39,7 +40,7 @@ typedef enum PatchswarmCode {
   PATCHSWARM_CODE_BUG = 12,
   // The channel has expired, or the command got no yes. The download is kept, and the game is unchanged.
   PATCHSWARM_CODE_UNCONFIRMED = 13,
-  // The new version can be played, but its later parts were given no yes. Their download is kept.
+  // The new version can be played, but its later parts or its successor were given no yes. Their download is kept.
   PATCHSWARM_CODE_PARTS_UNCONFIRMED = 14,
 } PatchswarmCode;
 
@@ -106,6 +107,47 @@ typedef enum PatchswarmCondition {
   // As verified, but some of the chosen parts are still to come. The game may be started.
   PATCHSWARM_CONDITION_PLAYABLE = 4,
 } PatchswarmCondition;
+
+// The kinds of a game's event.
+typedef enum PatchswarmGameEventKind {
+  // Any other event of `patchswarm update --json`. A launcher may ignore one that has no `message`.
+  PATCHSWARM_GAME_EVENT_KIND_REPORT = 0,
+  // The state has changed. During an update it comes about four times a second.
+  PATCHSWARM_GAME_EVENT_KIND_STATE = 1,
+  // An update, a repair or a check is over. After an update or a repair, `OK` means that the game is verified and synced.
+  PATCHSWARM_GAME_EVENT_KIND_ENDED = 2,
+  // The answer to `patchswarm_game_check`.
+  PATCHSWARM_GAME_EVENT_KIND_STATUS = 3,
+  // A ticket is needed. Call `patchswarm_game_set_token`, now or later.
+  PATCHSWARM_GAME_EVENT_KIND_NEEDS_TOKEN = 4,
+  // The last event. If its `code` is `BUG`, the open calls have ended with that too.
+  PATCHSWARM_GAME_EVENT_KIND_CLOSED = 5,
+} PatchswarmGameEventKind;
+
+// What a game is doing.
+typedef enum PatchswarmActivity {
+  // Nothing.
+  PATCHSWARM_ACTIVITY_IDLE = 0,
+  // Reading the channel, or the game's files.
+  PATCHSWARM_ACTIVITY_CHECKING = 1,
+  // Fetching blocks.
+  PATCHSWARM_ACTIVITY_DOWNLOADING = 2,
+  // Making the new files, and moving them into place.
+  PATCHSWARM_ACTIVITY_INSTALLING = 3,
+  // The update goes on by itself once what `message` names has happened.
+  PATCHSWARM_ACTIVITY_WAITING = 4,
+  // Until `patchswarm_game_resume`.
+  PATCHSWARM_ACTIVITY_PAUSED = 5,
+  // The game is verified and synced.
+  PATCHSWARM_ACTIVITY_READY = 6,
+  // Serving other players.
+  PATCHSWARM_ACTIVITY_SHARING = 7,
+  // The last update has failed, and `message` says why.
+  PATCHSWARM_ACTIVITY_FAILED = 8,
+} PatchswarmActivity;
+
+// A game's folder and its channel, for as long as the launcher is open. Any thread may use it.
+typedef struct PatchswarmGame PatchswarmGame;
 
 // A running download or update. Any thread may use it.
 typedef struct PatchswarmJob PatchswarmJob;
@@ -196,7 +238,7 @@ typedef struct PatchswarmEvent {
   // `PROGRESS` a few on why nothing moves, for as long as that is so, and for `OTHER` where a
   // file was set aside.
   const char *message;
-  // The whole event, as `patchswarm --json` prints it; docs/commands.md lists the fields.
+  // The whole event, as `patchswarm --json` prints it; docs/reference.md lists the fields.
   const char *json;
 } PatchswarmEvent;
 
@@ -207,6 +249,98 @@ typedef struct PatchswarmInstalled {
   // The version's name, cut to fit. It is empty if nothing is on record.
   char version[256];
 } PatchswarmInstalled;
+
+// What a player gives to others. In each field zero means the default, so give 1 for a cap of nothing.
+typedef struct PatchswarmSharing {
+  // The most disk to keep for sharing. By default, a tenth of the game's size.
+  uint64_t disk_bytes;
+  // The most to upload for each release. By default the game's size, and at least 1 GB.
+  uint64_t upload_bytes;
+  // The highest rate of upload. One below 32,000 is refused. By default, what the line has to spare.
+  uint64_t up_bits_per_s;
+  // Whether to upload nothing, even during a download, and to keep nothing.
+  bool off;
+} PatchswarmSharing;
+
+// How to open a game. Zero it, and set `size`, `url`, `publisher` and `path`. In every other field, zero or NULL
+// means the default.
+typedef struct PatchswarmGameOptions {
+  // `sizeof(PatchswarmGameOptions)`, by which the library knows a header of another version.
+  size_t size;
+  // The URL of a channel, such as "https://cdn.example.com/skyforge/live.channel", or its file.
+  const char *url;
+  // The game's id, as `init` printed it. Anyone can sign a release, so build this into the launcher.
+  const char *publisher;
+  // The game's folder.
+  const char *path;
+  // The parts to have, with commas between them, or "all", or "," for none. By default they are those that were
+  // last chosen for the game, or else all.
+  const char *parts;
+  // The game's `--product`. It is needed only if `publisher` is a key, and not the game's id.
+  const char *product;
+  // The player's account, so that all its installs are on one side of every rollout. By default each install
+  // draws its own lot.
+  const char *cohort;
+  // An IP address and a port to listen on. By default, any free port.
+  const char *listen;
+  // The most extra disk that an update may use. By default, all that is free.
+  uint64_t disk_max_bytes;
+  // What the player gives to others, until `patchswarm_game_share`.
+  struct PatchswarmSharing sharing;
+  // Whether the launcher answers `NEEDS_TOKEN`. A game whose players log in needs that.
+  bool gives_tokens;
+  // Whether to ask the home router to forward a port, so that more peers can link. Ask the player first.
+  bool map_port;
+} PatchswarmGameOptions;
+
+// All that a launcher draws.
+typedef struct PatchswarmState {
+  // From 0 to 1, for the whole update. It never falls within one, and is 1 only once the game is ready.
+  double fraction;
+  // Until the game is ready, or -1 if nobody can say.
+  int64_t seconds_left;
+  // The rate of download or, while sharing, of upload.
+  uint64_t bytes_per_s;
+  // What the game is doing.
+  enum PatchswarmActivity activity;
+  // Whether the game on the disk may be started now.
+  bool playable;
+  // Whether the channel is known to give another release, or to have withdrawn this one.
+  bool outdated;
+} PatchswarmState;
+
+// What an update would take.
+typedef struct PatchswarmStatus {
+  // What it has yet to fetch.
+  uint64_t download_bytes;
+  // The disk that it needs, besides what is taken now.
+  uint64_t disk_bytes;
+  // Whether there is nothing to do.
+  bool up_to_date;
+  // Whether a server has just confirmed this. Otherwise it may rest on a stale copy.
+  bool confirmed;
+} PatchswarmStatus;
+
+// Something that has happened to a game. A field that its kind does not name is zero or empty, never NULL.
+typedef struct PatchswarmGameEvent {
+  // What it is.
+  enum PatchswarmGameEventKind kind;
+  // For `ENDED` and `CLOSED`: how.
+  enum PatchswarmCode code;
+  // For `ENDED`: the number that the call returned.
+  uint64_t call;
+  // For `STATE`.
+  struct PatchswarmState state;
+  // For `STATUS`.
+  struct PatchswarmStatus status;
+  // For `STATE`, the version that is being installed, or else the installed one. For `STATUS`, the latest.
+  const char *version;
+  // Words for the player. For `STATE`, why the game waits, has failed, uses the CDN or does not share. For `ENDED`
+  // and `CLOSED`, what went wrong and what to do. For some of the `REPORT`s, such as where a file was set aside.
+  const char *message;
+  // For `STATE`, `STATUS` and `REPORT`: the whole event as JSON. docs/reference.md lists the fields.
+  const char *json;
+} PatchswarmGameEvent;
 
 #ifdef __cplusplus
 extern "C" {
@@ -345,6 +479,87 @@ void patchswarm_stop(const struct PatchswarmJob *job);
 
 // Ends the job, and deletes an unfinished download. What is saved stays.
 void patchswarm_cancel(const struct PatchswarmJob *job);
+
+// Opens a game. It downloads nothing until `patchswarm_game_update`, but shares what earlier updates have kept.
+// The first event is its state.
+//
+// # Safety
+//
+// `options` and its strings must be valid during the call. `*game` is set, to NULL on a failure.
+enum PatchswarmCode patchswarm_open(const struct PatchswarmGameOptions *options,
+                                    struct PatchswarmGame **game);
+
+// Installs or updates the game, or finishes an update that was cut short. It reads only the files that change.
+// Returns the number of this call, which exactly one `ENDED` event has. A call during an update joins that one.
+uint64_t patchswarm_game_update(const struct PatchswarmGame *game);
+
+// Like `patchswarm_game_update`, but it hashes every file, and so finds damage that keeps a file's length and time.
+uint64_t patchswarm_game_repair(const struct PatchswarmGame *game);
+
+// Finds out what an update would take, and writes nothing. The answer is a `STATUS` event before the call's `ENDED`.
+uint64_t patchswarm_game_check(const struct PatchswarmGame *game);
+
+// Stops downloading and sharing, until `patchswarm_game_resume` or the next `patchswarm_game_update`.
+void patchswarm_game_pause(const struct PatchswarmGame *game);
+
+// Undoes `patchswarm_game_pause`.
+void patchswarm_game_resume(const struct PatchswarmGame *game);
+
+// Ends the update with `STOPPED`, and deletes its download. The game stays open.
+void patchswarm_game_cancel(const struct PatchswarmGame *game);
+
+// Replaces what the player gives to others. NULL stands for the defaults.
+enum PatchswarmCode patchswarm_game_share(const struct PatchswarmGame *game,
+                                          const struct PatchswarmSharing *sharing);
+
+// Follows another channel, by its name, such as "beta", or by its URL. That may lead back to an older version.
+// A running update changes over. Otherwise call `patchswarm_game_update`.
+//
+// # Safety
+//
+// `channel` must be a string.
+enum PatchswarmCode patchswarm_game_set_channel(const struct PatchswarmGame *game,
+                                                const char *channel);
+
+// Says whether the game runs. Meanwhile the line is spared, and an update downloads but does not install.
+void patchswarm_game_set_playing(const struct PatchswarmGame *game,
+                                 bool playing);
+
+// Limits the rate of download. 0 lifts the limit, and one below 32,000 is refused.
+enum PatchswarmCode patchswarm_game_set_download_limit(const struct PatchswarmGame *game,
+                                                       uint64_t bits_per_s);
+
+// Answers `NEEDS_TOKEN` with the player's login token or, if `token` is NULL, with the reason why there is none.
+//
+// # Safety
+//
+// `token` and `reason` must each be NULL or a string.
+void patchswarm_game_set_token(const struct PatchswarmGame *game,
+                               const char *token,
+                               const char *reason);
+
+// Waits up to `timeout_ms` for the game's next event, and returns whether it filled in `*event`.
+//
+// With a timeout of 0 it never blocks, so a window's own loop can call it. After `CLOSED` it gives that event
+// again. A game never waits for its events to be read. A reader that is behind misses only figures.
+//
+// # Safety
+//
+// `event` must be NULL or have room for an event. Its strings last until the next call for this game, or until
+// the game is freed.
+bool patchswarm_game_next_event(const struct PatchswarmGame *game,
+                                uint32_t timeout_ms,
+                                struct PatchswarmGameEvent *event);
+
+// Begins to close the game. Each open call ends with `STOPPED`, and then comes `CLOSED`. The download is kept.
+void patchswarm_game_stop(const struct PatchswarmGame *game);
+
+// Stops the game, waits until it has let go of its files, and frees it. After `CLOSED` there is nothing to wait for.
+//
+// # Safety
+//
+// `game` must be NULL or live, and no other call may be using it.
+void patchswarm_game_free(struct PatchswarmGame *game);
 
 #ifdef __cplusplus
 }  // extern "C"

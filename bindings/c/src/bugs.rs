@@ -2,43 +2,39 @@
 //!
 //! The `patchswarm` program aborts on a panic, since a peer that has broken an invariant must not
 //! go on signing blocks, and tokio would let it go on. A library must not abort, so here a panic
-//! stops every job instead. The library has its own copy of Rust's standard library, so its panic
+//! stops every job and game instead. The library has its own copy of Rust's standard library, so its panic
 //! hook is not the launcher's, even if that is written in Rust too.
 
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe, PanicHookInfo};
-use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock, PoisonError, Weak};
+use std::sync::{Arc, Mutex, Once, OnceLock, PoisonError, Weak};
 use std::thread;
 
-use patchswarm_runtime::{Controls, is_contained_panic};
+use patchswarm_runtime::is_contained_panic;
 
-/// The jobs that a panic must stop. Nothing says which of them a thread works for.
-static JOBS: Mutex<Vec<Weak<Fuse>>> = Mutex::new(Vec::new());
+/// The jobs and games that a panic must stop. Nothing says which of them a thread works for.
+static FUSES: Mutex<Vec<Weak<Fuse>>> = Mutex::new(Vec::new());
 
 thread_local! {
     static HAS_PANICKED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// A job's controls, which any panic uses to stop it.
+/// Lets any panic stop a job or a game.
 pub(crate) struct Fuse {
-    controls: Mutex<Controls>,
+    stop: Box<dyn Fn() + Send + Sync>,
     panic: OnceLock<String>,
 }
 
 impl Fuse {
-    pub(crate) fn new(controls: Controls) -> Arc<Self> {
-        let fuse = Arc::new(Self { controls: Mutex::new(controls), panic: OnceLock::new() });
-        let mut jobs = JOBS.lock().unwrap_or_else(PoisonError::into_inner);
-        jobs.retain(|job| job.strong_count() > 0);
-        jobs.push(Arc::downgrade(&fuse));
+    pub(crate) fn new(stop: impl Fn() + Send + Sync + 'static) -> Arc<Self> {
+        let fuse = Arc::new(Self { stop: Box::new(stop), panic: OnceLock::new() });
+        let mut fuses = FUSES.lock().unwrap_or_else(PoisonError::into_inner);
+        fuses.retain(|it| it.strong_count() > 0);
+        fuses.push(Arc::downgrade(&fuse));
         fuse
     }
 
-    pub(crate) fn controls(&self) -> MutexGuard<'_, Controls> {
-        self.controls.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// What the first panic since the job's start said.
+    /// What the first panic since the fuse was made said.
     pub(crate) fn panic(&self) -> Option<&str> {
         self.panic.get().map(String::as_str)
     }
@@ -59,10 +55,10 @@ fn on_panic(panic: &PanicHookInfo) {
     if is_contained_panic() {
         return;
     }
-    let jobs = JOBS.lock().unwrap_or_else(PoisonError::into_inner).clone();
-    for job in jobs.iter().filter_map(Weak::upgrade) {
-        job.panic.get_or_init(|| panic.to_string());
-        job.controls().stop();
+    let fuses = FUSES.lock().unwrap_or_else(PoisonError::into_inner).clone();
+    for fuse in fuses.iter().filter_map(Weak::upgrade) {
+        fuse.panic.get_or_init(|| panic.to_string());
+        (fuse.stop)();
     }
     // A second panic may come from a destructor, as from one that finds a lock poisoned, and Rust
     // would then abort. Losing one thread is the lesser harm.

@@ -32,7 +32,7 @@ pub struct Event {
     /// `PROGRESS` a few on why nothing moves, for as long as that is so, and for `OTHER` where a
     /// file was set aside.
     pub message: *const c_char,
-    /// The whole event, as `patchswarm --json` prints it; docs/commands.md lists the fields.
+    /// The whole event, as `patchswarm --json` prints it; docs/reference.md lists the fields.
     pub json: *const c_char,
 }
 
@@ -114,9 +114,7 @@ const OTHER: Event = Event {
 
 impl Told {
     fn new(event: Event, message: &str, json: &impl Serialize) -> Self {
-        // Only a path that is not Unicode can fail.
-        let json = serde_json::to_string(json).unwrap_or_else(|_| "{}".into());
-        Self { event, message: for_c(message), json: for_c(&json) }
+        Self { event, message: for_c(message), json: to_json(json) }
     }
 
     pub(crate) fn of_peer(report: &runtime::Report) -> Self {
@@ -197,6 +195,12 @@ impl Told {
         self.event.kind
     }
 
+    /// The message is left out if it is only a version's name or a release's id.
+    pub(crate) fn into_advice_and_json(self) -> (CString, CString) {
+        let is_a_name = matches!(self.kind(), Kind::Playable | Kind::Sealed | Kind::NeedsTicket);
+        (if is_a_name { CString::default() } else { self.message }, self.json)
+    }
+
     /// Its pointers are good for as long as this lives.
     pub(crate) fn lend(&self) -> Event {
         Event { message: self.message.as_ptr(), json: self.json.as_ptr(), ..self.event }
@@ -218,6 +222,11 @@ impl Phases {
         }
         told
     }
+}
+
+pub(crate) fn to_json(event: &impl Serialize) -> CString {
+    // Only a path that is not Unicode can fail.
+    for_c(&serde_json::to_string(event).unwrap_or_else(|_| "{}".into()))
 }
 
 fn in_phase(phase: Phase, done_bytes: u64, total_bytes: u64) -> Event {

@@ -1,49 +1,53 @@
 //! A download or an update on a thread of its own, and the events that it sends.
 
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
-use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use patchswarm_runtime::{Controls, Error};
 
 use crate::bugs::{self, Fuse};
 use crate::event::{Event, Kind, Told};
 use crate::failure::Failure;
+use crate::inbox::{Inbox, Source, Wake};
+use crate::signals::with_signals_blocked;
 
 /// A launcher that polls once a frame can read this many at once. More would only be stale.
 const EVENTS_MAX: usize = 16;
 
-/// A thread that has panicked may never send anything again, so a wait looks this often for that.
-const LOOK_EVERY: Duration = Duration::from_millis(100);
-
 /// A running download or update. Any thread may use it.
 pub struct Job {
-    fuse: Arc<Fuse>,
-    inbox: Mutex<Inbox>,
-}
-
-struct Inbox {
-    events: Receiver<Told>,
-    /// Kept because the launcher has pointers into it.
-    latest: Option<Told>,
+    controls: SharedControls,
+    inbox: Inbox<Receiver<Told>>,
 }
 
 /// The launcher, as a job's thread sees it.
 pub(crate) struct Owner {
-    fuse: Arc<Fuse>,
+    controls: SharedControls,
     events: SyncSender<Told>,
+    wake: Option<Wake>,
+}
+
+/// A download's controls are replaced by its peer's, once that has started.
+#[derive(Clone)]
+struct SharedControls(Arc<Mutex<Controls>>);
+
+impl SharedControls {
+    fn lock(&self) -> MutexGuard<'_, Controls> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl Owner {
     /// What the launcher steers by now.
     pub(crate) fn controls(&self) -> Controls {
-        self.fuse.controls().clone()
+        self.controls.lock().clone()
     }
 
     /// From now on the launcher steers by `controls`, which take over what it has asked so far.
     pub(crate) fn steer_by(&self, controls: &Controls) {
-        let mut ours = self.fuse.controls();
+        let mut ours = self.controls.lock();
         ours.copy_to(controls);
         *ours = controls.clone();
     }
@@ -52,85 +56,70 @@ impl Owner {
     /// queue of its own, and knows which reports to leave out of it.
     pub(crate) fn tell(&self, event: Told) {
         self.events.send(event).ok();
+        self.wake.iter().for_each(|wake| wake());
     }
 
     /// For an event that would be stale by the time that a launcher that is behind read it.
     pub(crate) fn tell_if_room(&self, event: Told) {
         self.events.try_send(event).ok();
+        self.wake.iter().for_each(|wake| wake());
     }
 }
 
 impl Job {
     pub(crate) fn start(
         controls: Controls,
+        wake: Option<Wake>,
         work: impl FnOnce(&Owner) -> Result<(), Failure> + Send + 'static,
     ) -> Result<Self, Failure> {
-        let fuse = Fuse::new(controls);
+        let controls = SharedControls(Arc::new(Mutex::new(controls)));
+        let stopped = controls.clone();
+        let fuse = Fuse::new(move || stopped.lock().stop());
         let (sender, events) = mpsc::sync_channel(EVENTS_MAX);
-        let owner = Owner { fuse: fuse.clone(), events: sender };
+        let owner = Owner { controls: controls.clone(), events: sender, wake };
         let run = move || {
-            block_signals();
             let ended = bugs::catch(|| work(&owner));
             owner.tell(Told::ended(ended.unwrap_or_else(|| Err(Failure::bug("a job panicked")))));
         };
-        thread::Builder::new().name("patchswarm".into()).spawn(run).map_err(Error::System)?;
-        Ok(Self { fuse, inbox: Mutex::new(Inbox { events, latest: None }) })
+        let thread = thread::Builder::new().name("patchswarm".into());
+        with_signals_blocked(|| thread.spawn(run)).map_err(Error::System)?;
+        Ok(Self { controls, inbox: Inbox::new(events, fuse) })
     }
 
     pub(crate) fn controls(&self, steer: impl FnOnce(&Controls)) {
-        steer(&self.fuse.controls());
+        steer(&self.controls.lock());
     }
 
     pub(crate) fn next_event(&self, timeout: Duration) -> Option<Event> {
-        let deadline = Instant::now() + timeout;
-        let mut inbox = self.inbox_by(deadline)?;
-        if inbox.latest.as_ref().is_none_or(|latest| latest.kind() != Kind::Ended) {
-            inbox.latest = Some(self.receive(&inbox.events, deadline)?);
-        }
-        inbox.latest.as_ref().map(Told::lend)
+        self.inbox.next(timeout, Told::lend)
     }
+}
 
-    /// Another thread may hold it for the whole of a longer wait.
-    fn inbox_by(&self, deadline: Instant) -> Option<MutexGuard<'_, Inbox>> {
-        loop {
-            match self.inbox.try_lock() {
-                Ok(inbox) => return Some(inbox),
-                Err(TryLockError::Poisoned(poisoned)) => return Some(poisoned.into_inner()),
-                Err(TryLockError::WouldBlock) if Instant::now() >= deadline => return None,
-                Err(TryLockError::WouldBlock) => thread::sleep(Duration::from_millis(1)),
+impl Source for Receiver<Told> {
+    type Event = Told;
+
+    fn receive(&self, timeout: Duration) -> Option<Told> {
+        match self.recv_timeout(timeout) {
+            Err(RecvTimeoutError::Disconnected) => {
+                Some(Self::after_a_bug(Failure::bug("a job's thread vanished")))
             }
+            received => received.ok(),
         }
     }
 
-    fn receive(&self, events: &Receiver<Told>, deadline: Instant) -> Option<Told> {
-        loop {
-            let left = deadline.saturating_duration_since(Instant::now());
-            let failure = match (events.recv_timeout(left.min(LOOK_EVERY)), self.fuse.panic()) {
-                (_, Some(panic)) => Failure::bug(panic),
-                (Ok(event), _) => return Some(event),
-                (Err(RecvTimeoutError::Disconnected), _) => Failure::bug("a job's thread vanished"),
-                (Err(RecvTimeoutError::Timeout), _) if left <= LOOK_EVERY => return None,
-                (Err(RecvTimeoutError::Timeout), _) => continue,
-            };
-            return Some(Told::ended(Err(failure)));
-        }
+    fn is_last(event: &Told) -> bool {
+        event.kind() == Kind::Ended
+    }
+
+    fn after_a_bug(failure: Failure) -> Told {
+        Told::ended(Err(failure))
     }
 }
 
 impl Drop for Job {
     fn drop(&mut self) {
         self.controls(Controls::stop);
-        while self.next_event(LOOK_EVERY).is_none_or(|event| event.kind != Kind::Ended) {}
-    }
-}
-
-/// A write to a closed connection, or past a limit on the size of files, raises a signal that ends
-/// a C program. Blocked, it is an error instead. The job's other threads inherit this.
-fn block_signals() {
-    #[cfg(unix)]
-    {
-        use nix::sys::signal::{SigSet, Signal};
-        SigSet::from_iter([Signal::SIGPIPE, Signal::SIGXFSZ]).thread_block().ok();
+        self.inbox.drain();
     }
 }
 
@@ -143,8 +132,10 @@ mod tests {
     use patchswarm_runtime::Code;
 
     use super::*;
+    use crate::{Game, GameOptions};
 
     const PATIENCE: Duration = Duration::from_secs(120);
+    const PUBLISHER: &CStr = c"2d556849524927dc500e3ca8db5e85399e939a47583b7657dc3edb87e63c469b";
     const SURVIVED: i32 = 42;
 
     struct PanicsWhenDropped;
@@ -160,7 +151,7 @@ mod tests {
             work(owner);
             Ok(())
         };
-        bugs::catch(|| Job::start(Controls::default(), work)).unwrap().unwrap()
+        bugs::catch(|| Job::start(Controls::default(), None, work)).unwrap().unwrap()
     }
 
     fn ending(job: &Job) -> (Code, String) {
@@ -169,25 +160,45 @@ mod tests {
         (event.code, unsafe { CStr::from_ptr(event.message) }.to_string_lossy().into())
     }
 
+    fn open_a_game() -> *mut Game {
+        let options = GameOptions {
+            size: size_of::<GameOptions>(),
+            url: c"absent.channel".as_ptr(),
+            publisher: PUBLISHER.as_ptr(),
+            path: c"absent".as_ptr(),
+            // SAFETY: Zero is every field's default.
+            ..unsafe { std::mem::zeroed() }
+        };
+        let mut game = std::ptr::null_mut();
+        // SAFETY: The options are valid.
+        assert_eq!(unsafe { crate::patchswarm_open(&options, &mut game) }, Code::Ok);
+        game
+    }
+
+    fn closing(game: *mut Game) -> (Code, String) {
+        // SAFETY: The game is live until it is freed, and the event has its room.
+        unsafe {
+            let mut event = std::mem::zeroed();
+            assert!(crate::patchswarm_game_next_event(game.as_ref(), 0, &mut event));
+            let message = CStr::from_ptr(event.message).to_string_lossy().into();
+            crate::patchswarm_game_free(game);
+            (event.code, message)
+        }
+    }
+
     fn assert_stops_every_job(bug: fn(&Owner)) {
         let (stopped, was_stopped) = mpsc::channel();
         let bystander = start(move |owner| {
-            while !owner.fuse.controls().is_stopped() {
+            while !owner.controls().is_stopped() {
                 thread::sleep(Duration::from_millis(1));
             }
             stopped.send(()).ok();
         });
-        for (code, message) in [&start(bug), &bystander].map(ending) {
+        let game = open_a_game();
+        for (code, message) in [ending(&start(bug)), ending(&bystander), closing(game)] {
             assert!(code == Code::Bug && message.contains("planted"), "{message}");
         }
         was_stopped.recv_timeout(PATIENCE).unwrap();
-    }
-
-    #[test]
-    fn a_poll_does_not_wait_for_another_threads_wait() {
-        let job = Job::start(Controls::default(), |_| Ok(())).unwrap();
-        let _waiting = job.inbox.lock().unwrap();
-        assert!(job.next_event(Duration::ZERO).is_none());
     }
 
     #[test]

@@ -1,15 +1,18 @@
 //! The C interface. The comments on its public items become `include/patchswarm.h`, and
-//! `docs/launcher.md` is the guide.
+//! `docs/guide/launchers.md` is the guide.
 #![allow(unsafe_code, reason = "C hands us raw pointers, and finds our functions by name")]
 
 mod bugs;
 mod controls;
 mod event;
 mod failure;
+mod game;
+mod inbox;
 mod job;
 /// cbindgen:ignore
 mod node;
 mod options;
+mod signals;
 mod text;
 mod work;
 
@@ -22,9 +25,9 @@ use patchswarm_runtime::{Code, peer_key};
 pub use controls::*;
 pub use event::{Event, Kind, Phase};
 use failure::{Failure, answer};
+pub use game::*;
 pub use job::Job;
 pub use options::Options;
-use options::Request;
 
 /// What a game's files say of it.
 #[repr(C)]
@@ -118,19 +121,10 @@ pub unsafe extern "C" fn patchswarm_set_ticket(job: Option<&Job>, ticket: *const
 }
 
 unsafe fn start(options: *const Options, job: *mut *mut Job, work: work::Work) -> Code {
-    answer(|| {
-        if job.is_null() {
-            return Err(Failure::usage("`job` is NULL"));
-        }
-        // SAFETY: Both pointers are valid, as the caller promises.
-        unsafe {
-            job.write(ptr::null_mut());
-            let request = Request::read(options)?;
-            work.check_ticket(&request)?;
-            let started = Job::start(request.controls(), move |to| work.run(request, to))?;
-            job.write(Box::into_raw(Box::new(started)));
-        }
-        Ok(())
+    // SAFETY: Both pointers are NULL or valid, as the caller promises.
+    answer(|| unsafe {
+        write("job", job, ptr::null_mut())?;
+        write("job", job, Box::into_raw(Box::new(work.start(options, None)?)))
     })
 }
 

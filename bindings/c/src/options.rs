@@ -9,7 +9,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use patchswarm_runtime::{self as runtime, Code, Controls, Goal, Limits, Manners, Ticket, Trust};
-use patchswarm_update::Parts;
+use patchswarm_update::{self as update, Parts, Target};
 
 use crate::failure::Failure;
 use crate::text;
@@ -110,16 +110,16 @@ pub(crate) struct Request {
     pub(crate) linger: Duration,
     limits: Limits,
     manners: Manners,
-    pub(crate) mirrors: Vec<String>,
-    pub(crate) disk_max: Option<u64>,
+    mirrors: Vec<String>,
+    disk_max: Option<u64>,
     pub(crate) repair: bool,
-    pub(crate) allow_older: bool,
-    pub(crate) replace: bool,
-    pub(crate) quick: bool,
-    pub(crate) keep_current: bool,
-    pub(crate) parts: Option<Parts>,
-    pub(crate) product: Option<String>,
-    pub(crate) cohort: Option<String>,
+    allow_older: bool,
+    replace: bool,
+    quick: bool,
+    keep_current: bool,
+    parts: Option<Parts>,
+    product: Option<String>,
+    cohort: Option<String>,
     pub(crate) state: Option<PathBuf>,
     pub(crate) ticket: Result<Option<Ticket>, Failure>,
     listen: Option<SocketAddr>,
@@ -192,28 +192,35 @@ impl Request {
         Controls::new(self.limits, self.manners, self.goal)
     }
 
+    pub(crate) fn target(&self) -> Target {
+        Target { disk_max: self.disk_max, ..Target::new(&self.manifest, self.trust, &self.path) }
+    }
+
     /// Sets all that a download and an update have in common.
-    pub(crate) fn over(&self, defaults: runtime::Options) -> runtime::Options {
-        runtime::Options {
-            location: Some(self.manifest.clone()),
-            publisher: self.trust.pin(),
-            state: self.state.clone().unwrap_or(defaults.state),
-            listen: self.listen,
-            ticket: self.ticket.clone().unwrap_or_default(),
-            limits: self.limits,
-            map_port: self.map_port,
-            manners: self.manners,
-            mirrors: self.mirrors.clone(),
-            goal: self.goal,
-            correct_clock: self.correct_clock,
-            strict_clock: self.strict_clock,
-            ..defaults
+    pub(crate) fn adjust_peer(&self, peer: &mut runtime::Options) -> Result<(), Failure> {
+        peer.ticket = self.ticket.clone()?;
+        if let Some(state) = &self.state {
+            peer.state.clone_from(state);
         }
+        peer.mirrors.clone_from(&self.mirrors);
+        (peer.listen, peer.map_port) = (self.listen, self.map_port);
+        (peer.limits, peer.manners, peer.goal) = (self.limits, self.manners, self.goal);
+        (peer.correct_clock, peer.strict_clock) = (self.correct_clock, self.strict_clock);
+        Ok(())
+    }
+
+    pub(crate) fn adjust_update(self, run: &mut update::Options) -> Result<(), update::Error> {
+        let refusal = |Failure { code, message }| update::Error::Caller { code, message };
+        self.adjust_peer(&mut run.peer).map_err(refusal)?;
+        (run.parts, run.product, run.cohort) = (self.parts, self.product, self.cohort);
+        (run.allow_older, run.replace, run.quick) = (self.allow_older, self.replace, self.quick);
+        (run.linger, run.keep_current) = (self.linger, self.keep_current);
+        Ok(())
     }
 }
 
 /// The launcher may change its directory while the job runs. Nothing else about the path changes.
-fn anchored(text: String) -> Result<PathBuf, Failure> {
+pub(crate) fn anchored(text: String) -> Result<PathBuf, Failure> {
     let path = Path::new(&text);
     if path.is_absolute() || text.is_empty() || runtime::is_url(path) {
         return Ok(path.into());

@@ -29,6 +29,16 @@ pub(crate) unsafe fn required(name: &str, text: *const c_char) -> Result<String,
     unsafe { optional(name, text) }?.ok_or_else(|| Failure::usage(format!("`{name}` is missing")))
 }
 
+/// For text that the library judges later, and so must not be refused here.
+///
+/// # Safety
+///
+/// As for [`optional`].
+pub(crate) unsafe fn lossy(text: *const c_char) -> Option<String> {
+    // SAFETY: The caller promises it.
+    (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy().into())
+}
+
 /// As many whole characters as fit before a zero byte.
 pub(crate) fn to_array<const N: usize>(text: &str) -> [c_char; N] {
     let kept = &text.as_bytes()[..text.floor_char_boundary(N - 1)];

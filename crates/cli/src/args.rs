@@ -8,8 +8,8 @@ use clap::Args;
 use patchswarm_protocol::wire::{Address, Contact};
 use patchswarm_runtime::service::Login;
 use patchswarm_runtime::{
-    Controls, Error, Goal, Limits, Loaded, Manners, Options, Part, RATES, Report, Trust,
-    cancel_download, check_rates, files, load_manifest_unless_stopped,
+    Controls, Error, Goal, Limits, Loaded, Manners, Options, Part, Report, Trust, bits_per_second,
+    cancel_download, files, load_manifest_unless_stopped,
 };
 use patchswarm_server::{Given, OriginConfig, Releases};
 use patchswarm_trust::PeerId;
@@ -43,7 +43,7 @@ pub(crate) struct OriginOnlyArgs {
     /// Confirm updates after a reboot with no source and no `vouch`; never restore this disk from a backup then
     #[arg(long)]
     trust_disk: bool,
-    /// A time server for the stamps to quote, as nts://HOST[:PORT] or ntp://HOST[:PORT]; best given three
+    /// A time server by which this origin judges players' clocks, as nts://HOST[:PORT] or ntp://HOST[:PORT]; best given three
     /// times [default: those in --config, or this machine's clock]
     #[arg(long = "time-server", value_name = "URL")]
     time_servers: Vec<String>,
@@ -109,7 +109,6 @@ pub struct GetArgs {
     confirmed: bool,
 }
 
-/// For a command that reads a manifest, and runs no peer.
 #[derive(Clone, Copy, Debug, Args)]
 pub(crate) struct TrustArgs {
     /// Refuse what is not signed by this game's id or key, which `release` or `publish` printed
@@ -128,15 +127,10 @@ impl From<TrustArgs> for Trust {
     }
 }
 
-#[derive(Debug, Args)]
+#[derive(Clone, Debug, Args)]
 pub(crate) struct PeerArgs {
-    /// Refuse what is not signed by this game's id or key, which `release` or `publish` printed
-    #[arg(long, value_name = "KEY")]
-    pub(crate) publisher: Option<PeerId>,
-    // `TrustArgs` says why this is off.
-    /// With no --publisher, take whatever a URL gives
-    #[arg(long)]
-    trust_source: bool,
+    #[command(flatten)]
+    pub(crate) trust: TrustArgs,
     /// The folder for this peer's identity, proofs and progress [default: OUTPUT.state for get,
     /// DIR/.patchswarm/state for update, PATH.seed-state for seed, KEY.state for origin, and
     /// STORE/state with --follow; serve needs it, and keeps its releases there too]
@@ -169,7 +163,7 @@ pub(crate) struct PeerArgs {
     // Gains a quiet line: the download added 0.3 ms to the median ping, not 27 to 54 (one run of
     // each of three lines). Off because it about halves both rates. Turn it on while somebody plays
     // online. See journal/playing-mode.md.
-    /// Use about half of the line each way, so that a game's ping does not suffer
+    /// Use about half of the connection's speed each way, so that a game's ping does not suffer
     #[arg(long)]
     playing: bool,
     /// Stop serving others after sending this much for the patch, such as 5GB, restarts included
@@ -196,7 +190,7 @@ pub(crate) struct PeerArgs {
     /// Take from the studio's servers only what other players would not deliver within this time
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     deadline: Option<Duration>,
-    /// Take from the studio's servers only what other players fall short of this rate, in Mbit/s
+    /// Take from the studio's servers only what is needed to reach this rate, in Mbit/s
     #[arg(long, value_name = "N", value_parser = parse_mbit)]
     min_mbit: Option<u64>,
     // Gains events that a program can read; nothing was measured. Off because a person reads the
@@ -239,23 +233,20 @@ impl OriginOnlyArgs {
         settings: Option<PathBuf>,
         peer: &PeerArgs,
     ) -> OriginConfig {
-        let (listen, limits) = (peer.listen, peer.limits());
-        OriginConfig { key: key.into(), trusts_disk: self.trust_disk, settings, listen, limits }
-    }
-
-    /// Returns what adds to a peer's options all that only an origin has. Time servers on the command line win over
-    /// those in the game's `settings`.
-    pub(crate) fn completion(
-        &self,
-        settings: Option<&Path>,
-    ) -> Result<impl Fn(Options) -> Options + Sync + use<>, patchswarm_studio::Error> {
-        let servers = match settings.filter(|_| self.time_servers.is_empty()) {
-            Some(path) => patchswarm_store::Settings::read(path)?.time_servers,
-            None => self.time_servers.clone(),
-        };
-        patchswarm_runtime::check_time_servers(&servers)?;
-        let relay_limit = self.relay_mbit.unwrap_or(Options::RELAY_LIMIT);
-        Ok(move |options| Options { relay_limit, time_servers: servers.clone(), ..options })
+        if peer.public_address.is_some() {
+            tracing::warn!(
+                "an origin ignores --public-address, since players call the one in the release"
+            );
+        }
+        OriginConfig {
+            key: key.into(),
+            trusts_disk: self.trust_disk,
+            settings,
+            listen: peer.listen,
+            limits: peer.limits(),
+            relay_limit: self.relay_mbit.unwrap_or(Options::RELAY_LIMIT),
+            time_servers: self.time_servers.clone(),
+        }
     }
 }
 
@@ -309,7 +300,7 @@ impl PeerArgs {
     }
 
     pub(crate) fn trust(&self) -> Trust {
-        Trust::new(self.publisher, self.trust_source)
+        self.trust.into()
     }
 
     /// For a report that comes before there is a peer, and so a screen.
@@ -326,40 +317,32 @@ impl PeerArgs {
         part: Part,
         default_state: PathBuf,
     ) -> Result<Options, Error> {
+        let mirrors = patchswarm_update::Release::mirror_urls(&manifest, &self.mirrors);
+        let (location, defaults) =
+            (Some(location.into()), Options::new(manifest, part, default_state));
+        Ok(Options { mirrors, location, found_at, ..self.over(defaults)? })
+    }
+
+    /// Sets all that the command line says.
+    pub(crate) fn over(&self, defaults: Options) -> Result<Options, Error> {
         Ok(Options {
-            mirrors: patchswarm_update::Release::mirror_urls(&manifest, &self.mirrors),
-            manifest,
-            location: Some(location.into()),
-            found_at,
-            also_at: Vec::new(),
-            publisher: self.publisher,
-            part,
-            selected: None,
-            asker: None,
-            state: self.state.clone().unwrap_or(default_state),
-            root: None,
+            mirrors: self.mirrors.clone(),
+            publisher: self.trust.publisher,
+            state: self.state.clone().unwrap_or(defaults.state),
             listen: self.listen,
-            host: None,
-            proofs_in: None,
-            is_replaced: false,
-            keeper: None,
-            needs_confirmation: false,
             ticket: self.ticket.as_deref().map(files::read_ticket).transpose()?,
             login: self.login_file.clone().map(Login::in_file),
             limits: self.limits(),
             map_port: self.map_port,
             public_address: self.public_address,
             manners: self.manners(),
-            relay_limit: Options::RELAY_LIMIT,
             contacts: self.contacts.clone(),
             goal: self.goal(),
             record: self.record.clone(),
             clock_shift: self.clock_shift.clone(),
             correct_clock: self.correct_clock,
             strict_clock: self.strict_clock,
-            time_servers: Vec::new(),
-            stop_on_signals: false,
-            surveys: false,
+            ..defaults
         })
     }
 
@@ -380,27 +363,8 @@ fn parse_mbit(text: &str) -> Result<u64, String> {
     bits_per_second(text.parse().unwrap_or(f64::NAN))
 }
 
-pub(crate) fn bits_per_second(mbit: f64) -> Result<u64, String> {
-    let rate = (mbit * 1e6).round() as u64;
-    check_rates(&[Some(rate)]).map(|()| rate).map_err(|_| {
-        let [min, max] = [RATES.start(), RATES.end()].map(|&it| it as f64 / 1e6);
-        format!("give a rate from {min} to {max}, or leave the option out for no limit")
-    })
-}
-
 pub(crate) fn parse_mirror(text: &str) -> Result<String, patchswarm_trust::UrlError> {
     patchswarm_trust::WebUrl::parse_mirror(text).map(|_| text.into())
-}
-
-pub(crate) fn parse_origin(text: &str) -> Result<String, &'static str> {
-    let is_no_host = |it: SocketAddr| it.ip().is_unspecified() || it.ip().is_multicast();
-    match text.rsplit_once(':').map(|(_, port)| port.parse::<u16>()) {
-        Some(Ok(0)) => Err("nobody can call port 0"),
-        _ if text.parse().is_ok_and(is_no_host) => {
-            Err("nobody can call that address; give the one at which players reach the origin")
-        }
-        _ => Ok(text.into()),
-    }
 }
 
 pub(crate) fn parse_contact(text: &str) -> Result<Contact, &'static str> {

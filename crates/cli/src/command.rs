@@ -9,8 +9,8 @@ use crate::args::{GetArgs, OriginArgs, PeerArgs, SeedArgs};
 use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
 use crate::service::ServeArgs;
-use crate::studio::keys::{AmnestyArgs, GrantArgs, RevokeArgs};
-use crate::studio::named::{InitArgs, ListArgs, PruneArgs, PushArgs, RepairArgs, RollbackArgs};
+use crate::studio::keys::{AmnestyArgs, GameArgs, GrantArgs, RevokeArgs};
+use crate::studio::named::{InitArgs, ListArgs, PruneArgs, PushArgs, RollbackArgs};
 use crate::studio::service::{AccountArgs, LaunchArgs, SeedersArgs};
 use crate::studio::{
     AmendArgs, ListSeedersArgs, PromoteArgs, RenewArgs, UnlockArgs, VouchArgs, WithdrawArgs,
@@ -19,15 +19,22 @@ use crate::update::{InstalledArgs, StatusArgs, UpdateArgs, VerifyArgs};
 
 /// Delivers game updates, or any file or folder, through a swarm that checks every block and expels those who forge them.
 #[derive(Debug, Parser)]
-#[command(name = "patchswarm", version)]
+#[command(
+    name = "patchswarm",
+    version,
+    after_help = "To begin, use init, push, serve and update, as docs/guide/tutorial.md shows."
+)]
 pub struct Cli {
     #[command(subcommand)]
     pub(crate) command: Command,
+    /// Whether the command has been given `--json`.
+    #[arg(skip)]
+    pub(crate) json: bool,
 }
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum Command {
-    /// Begin a game in a store, which is a folder or an S3 bucket, and write its settings and keys
+    /// Create a game in a store, which is a folder or an S3 bucket, and write its settings and keys
     Init(InitArgs),
     /// Upload what is new in a build to the game's store, and make it live on a channel
     Push(PushArgs),
@@ -39,21 +46,21 @@ pub(crate) enum Command {
     Prune(PruneArgs),
     /// Run a game's server: an origin with the service that gives tickets, or with --join a seeder
     Serve(ServeArgs),
-    /// Show a launch's waits, seeders and bill, or change its least speed
+    /// Show a launch's waits, seeders and bill, or set its minimum speed
     Launch(LaunchArgs),
     /// Show the seeders that have enrolled, or revoke one
     Seeders(SeedersArgs),
     /// Keep an account and all its machines out of the swarm
     Ban(AccountArgs),
-    /// Lift an account's ban, and free its machines' places
+    /// Lift an account's ban, and free its slots for machines
     Unban(AccountArgs),
-    /// Compress a game's build, make deltas from older ones, and sign it all with new keys
+    /// Make a signed release in a local folder, for a game with no store
     Release(ReleaseArgs),
     /// Make a release the live one of a channel, which players and servers follow
     Promote(PromoteArgs),
-    /// Give out the key of a sealed release, so that the players who have fetched it install it
+    /// Publish the key of an encrypted pre-load, so that the players who have fetched it install it
     Unlock(UnlockArgs),
-    /// Put off a channel's expiry, with a key that can sign no release
+    /// Extend a channel's expiry, with a key that can sign no release
     Renew(RenewArgs),
     /// Install, update or repair a game; exits 0 only once it is verified and synced
     Update(UpdateArgs),
@@ -63,11 +70,11 @@ pub(crate) enum Command {
     Verify(VerifyArgs),
     /// Say at once which version of a game a folder holds, and whether it is ready to play
     Installed(InstalledArgs),
-    /// Hash and sign a patch, and make the keys for its launch
+    /// Sign a plain file or folder (a patch) for `get`, and make the keys for its launch
     Publish(PublishArgs),
-    /// Run one of the servers that the manifest lists
+    /// Run an origin without the ticket service, for given channels or one patch
     Origin(OriginArgs),
-    /// Serve a patch that you already have
+    /// Run a seeder that does not enrol, for given channels or a patch that you already have
     Seed(SeedArgs),
     /// Sign a list of seeders, which players then call in place of the origins
     ListSeeders(ListSeedersArgs),
@@ -77,16 +84,16 @@ pub(crate) enum Command {
     Amend(AmendArgs),
     /// Stop everyone from fetching or serving a patch, for good; nothing is deleted
     Withdraw(WithdrawArgs),
-    /// Tell origins that have only a copy of a release what is withdrawn, so that they confirm it until they reboot
+    /// Give the latest ledger to origins that cannot read it themselves, so that they confirm updates until they reboot
     Vouch(VouchArgs),
     /// Make a key that may push, promote and roll back, and do no more
     Grant(GrantArgs),
     /// Stop a granted key, an origin's key or the admission key, and sign the live releases again
     Revoke(RevokeArgs),
-    /// Void the expulsions since a time, as after an origin has been broken into
+    /// Undo the expulsions since a given time, as after an origin has gone wrong
     Amnesty(AmnestyArgs),
-    /// Mend a restored store or forked copies from the origins, or import an earlier patchswarm's channels
-    Repair(RepairArgs),
+    /// Recover a restored or forked ledger from the origins, or import an earlier patchswarm's channels
+    Repair(GameArgs),
     /// Print the peer key of a state folder, making one if need be
     Identity {
         /// The state folder

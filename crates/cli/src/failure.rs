@@ -19,13 +19,6 @@ pub(crate) enum Failure {
     Differs { install: PathBuf, paths: usize },
     #[error("{install} {problem}; `patchswarm update` makes it ready")]
     NotReady { install: PathBuf, problem: String },
-    #[error(
-        "{0} cannot issue tickets for this patch; use the admission.key that was written with \
-         its manifest"
-    )]
-    NotAnIssuer(PathBuf),
-    #[error("{0}")]
-    UnfitTicket(&'static str),
     #[error("{path} convicts nobody: {reason}")]
     Proof { path: PathBuf, reason: ProofError },
     #[error(transparent)]
@@ -49,7 +42,7 @@ pub(crate) enum Failure {
 }
 
 impl Failure {
-    /// Launchers rely on these numbers, which docs/commands.md lists.
+    /// Launchers rely on these numbers, which docs/reference.md lists.
     pub(crate) fn exit_code(&self) -> u8 {
         self.code() as u8
     }
@@ -60,13 +53,11 @@ impl Failure {
             Self::Http(error) => error.code(),
             Self::Server(error) => error.code(),
             Self::Service(error) => error.code(),
-            Self::NoServiceUrl(_) => Code::Usage,
             Self::Update(error) => error.code(),
             Self::Studio(error) => error.code(),
             Self::Differs { .. } | Self::NotReady { .. } => Code::Conflict,
-            Self::NotAnIssuer(_) => Code::Credentials,
             Self::Unfinished | Self::Cancelled => Code::Stopped,
-            Self::WebConfirms | Self::UnfitTicket(_) => Code::Usage,
+            Self::WebConfirms | Self::NoServiceUrl(_) => Code::Usage,
             Self::Proof { .. } => Code::BadProof,
         }
     }

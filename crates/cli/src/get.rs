@@ -10,8 +10,7 @@ use crate::orders::Steering;
 use crate::screen::{Screen, Voice};
 
 pub(crate) fn get(args: &GetArgs, voice: Voice) -> Result<(), Failure> {
-    args.peer.log.install();
-    crate::serve::tune_process(Role::Player);
+    patchswarm_runtime::tune_process(Role::Player);
     let steering = Steering::start(&args.peer)?;
     let options = args.steered_options(&steering.controls())?;
     let (monitor, patch) = (Monitor::new(Role::Player), options.manifest.id());

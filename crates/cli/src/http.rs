@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use clap::Args;
 use patchswarm_monitor::Endpoint;
 
-#[derive(Debug, Args)]
+#[derive(Clone, Debug, Args)]
 pub(crate) struct HttpArgs {
     /// Serve /metrics and /health here, and an origin's dashboard; none asks for a password
     /// [default: 127.0.0.1:7480 for an origin, or any free port if that is taken]

@@ -1,11 +1,10 @@
 //! The `patchswarm` command, as a library so that the lab can take the same options.
 //!
-//! docs/commands.md is its manual.
+//! docs/guide and docs/reference.md are its manual.
 
 mod args;
 mod blocking;
 mod command;
-mod deadline;
 mod environment;
 mod failure;
 mod get;
@@ -22,6 +21,7 @@ mod service;
 mod studio;
 mod ticket;
 mod update;
+mod update_bar;
 
 use std::process::ExitCode;
 
@@ -62,7 +62,9 @@ impl Cli {
     }
 
     fn try_read() -> Result<Self, clap::Error> {
-        let cli = Self::from_arg_matches(&Self::definition().try_get_matches()?)?;
+        let matches = Self::definition().try_get_matches()?;
+        let json = matches.subcommand().and_then(|it| *it.1.try_get_one("json").as_ref().ok()?);
+        let cli = Self { json: json == Some(&true), ..Self::from_arg_matches(&matches)? };
         // Clap's own rule would also apply to a variable that turns `--commands` off.
         if cli.command.peer().is_some_and(|peer| peer.commands && !peer.json) {
             let kind = ErrorKind::MissingRequiredArgument;
@@ -80,6 +82,7 @@ impl Cli {
     /// Runs the command, and says why if it fails.
     pub fn run(self) -> ExitCode {
         let voice = self.voice();
+        self.install_log();
         // Packing a build goes through buffers of many megabytes, which the allocator's own rule suits.
         if !matches!(self.command, Command::Release(_) | Command::Push(_) | Command::Publish(_)) {
             patchswarm_runtime::reuse_freed_blocks();
@@ -90,7 +93,7 @@ impl Cli {
             Command::Rollback(args) => named::rollback(args),
             Command::Prune(args) => named::prune(&args),
             Command::List(args) => named::list(&args),
-            Command::Repair(args) => named::repair(args),
+            Command::Repair(args) => studio::keys::repair(args),
             Command::Grant(args) => studio::keys::grant(&args),
             Command::Revoke(args) => studio::keys::revoke(args),
             Command::Amnesty(args) => studio::keys::amnesty(args),
@@ -100,7 +103,7 @@ impl Cli {
             Command::Amend(args) => studio::amend(args),
             Command::Origin(args) => serve::serve(&args.source, Some(&args), voice),
             Command::Seed(args) => serve::serve(&args, None, voice),
-            Command::Serve(args) => service::serve(&args, voice),
+            Command::Serve(args) => service::serve(args, voice),
             Command::Launch(args) => operator::launch(&args),
             Command::Seeders(args) => operator::seeders(&args),
             Command::Ban(args) => operator::ban(&args),
@@ -116,7 +119,7 @@ impl Cli {
             Command::Verify(args) => update::verify(&args),
             Command::Installed(args) => update::installed(&args),
             Command::Identity { state } => offline::identity(&state),
-            Command::Ticket(args) => ticket::ticket(&args),
+            Command::Ticket(args) => ticket::ticket(args),
             Command::Evidence(EvidenceCommand::Verify { manifest, proof, trust }) => {
                 offline::verify(&manifest, &proof, trust.into())
             }
@@ -130,34 +133,18 @@ impl Cli {
     }
 
     fn voice(&self) -> Voice {
-        match &self.command {
-            Command::Origin(OriginArgs { source: args, .. }) | Command::Seed(args) => {
-                Voice::of_server(&args.peer)
-            }
-            Command::Serve(args) => Voice::of_server(&args.peer),
-            Command::Launch(args) => Voice::with_json(args.common.json),
-            Command::Seeders(args) => Voice::with_json(args.common.json),
-            Command::Ban(args) | Command::Unban(args) => Voice::with_json(args.common.json),
-            Command::Get(args) => Voice::of_player(&args.peer),
-            Command::Update(args) => Voice::of_player(&args.peer),
-            Command::Verify(args) => Voice::with_json(args.json),
-            Command::Status(args) => Voice::with_json(args.common.json),
-            Command::Release(args) => Voice::with_json(args.json),
-            Command::Installed(args) => Voice::with_json(args.json),
-            Command::Init(args) => Voice::with_json(args.common.json),
-            Command::Push(args) => Voice::with_json(args.common.json),
-            Command::Rollback(args) => Voice::with_json(args.common.json),
-            Command::Withdraw(args) => Voice::with_json(args.common.json),
-            Command::Amend(args) => Voice::with_json(args.common.json),
-            Command::Unlock(args) => Voice::with_json(args.common.json),
-            Command::Prune(args) => Voice::with_json(args.common.json),
-            Command::List(args) => Voice::with_json(args.common.json),
-            Command::Grant(args) => Voice::with_json(args.common.json),
-            Command::Revoke(args) => Voice::with_json(args.json),
-            Command::Amnesty(args) => Voice::with_json(args.json),
-            Command::Repair(args) => Voice::with_json(args.json),
-            Command::Promote(args) => Voice::with_json(args.json),
-            _ => Voice::default(),
+        let is_a_server =
+            matches!(self.command, Command::Origin(_) | Command::Seed(_) | Command::Serve(_));
+        let is_asked_for = self.command.peer().is_some_and(|it| it.log.is_asked_for());
+        Voice { json: self.json, log: is_asked_for || (is_a_server && !self.json) }
+    }
+
+    fn install_log(&self) {
+        match (&self.command, self.command.peer()) {
+            (_, Some(peer)) => peer.log.install(),
+            // Their answers say all that a launcher needs.
+            (Command::Status(_) | Command::Verify(_) | Command::Installed(_), _) => {}
+            _ => log::install_for_warnings(),
         }
     }
 

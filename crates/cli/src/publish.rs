@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish};
-use patchswarm_studio::{LaunchOptions, Published};
+use patchswarm_studio::{LaunchOptions, Published, parse};
 use patchswarm_trust::Deadline;
 
 use crate::failure::Failure;
@@ -24,7 +24,7 @@ pub(crate) struct PublishArgs {
 pub(crate) struct LaunchArgs {
     /// Where players reach an origin; give one for each
     #[arg(long = "origin", value_name = "HOST:PORT", required = true, num_args = 1..)]
-    #[arg(value_parser = crate::args::parse_origin)]
+    #[arg(value_parser = parse::origin)]
     origins: Vec<String>,
     /// Where a web server holds the patch, or a release's public folder, for players whom the swarm fails; may be
     /// repeated
@@ -61,11 +61,11 @@ pub(crate) struct SwarmArgs {
     /// How wrong a peer's clock may be before it is refused [default: 500ms or, for a push, the base's]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub(crate) max_skew: Option<Duration>,
-    // Gains a smaller bill: see docs/bill.md. Off because most players then wait until near the deadline.
+    // Gains a smaller bill: see docs/guide/capacity.md. Off because most players then wait until near the deadline.
     // Set one for a pre-load, or where only the hour matters. See journal/the-bill.md.
     /// When every player should have it, in UTC (2030-06-01T17:00:00Z) or from now (48h); until then the
-    /// studio's servers send only what other players fall short of that
-    #[arg(long, value_name = "WHEN", value_parser = crate::deadline::parse)]
+    /// studio's servers send only what a player needs to finish in time
+    #[arg(long, value_name = "WHEN", value_parser = parse::deadline)]
     pub(crate) deadline: Option<Deadline>,
     /// A power of two, such as 64KiB [default: 16KiB to 256KiB, by the patch's size]
     #[arg(long, value_name = "BYTES", value_parser = |text: &str| parse_size::parse_size(text))]
@@ -73,7 +73,6 @@ pub(crate) struct SwarmArgs {
 }
 
 pub(crate) fn publish(args: PublishArgs) -> Result<(), Failure> {
-    crate::log::install_for_warnings();
     let bar = ProgressBar::no_length().with_style(bar_style()).with_message("hashing");
     let bar = bar.with_finish(ProgressFinish::AndClear);
     let watcher = |_: &str, done, total| {

@@ -31,12 +31,12 @@ pub(crate) struct ReleaseArgs {
     /// Names the game, if the publisher's key signs several; an install keeps to one
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     product: String,
-    /// Refused: name a store with `init` instead
+    /// No longer supported: use `init --direct`
     #[arg(long)]
     web_confirms: bool,
     /// Print one line of JSON, for a script
     #[arg(long)]
-    pub(crate) json: bool,
+    json: bool,
 }
 
 /// What `release` and `push` have in common.
@@ -53,7 +53,7 @@ pub(crate) struct RecipeArgs {
     /// Leave out the paths that match, such as '*.pdb'; may be repeated
     #[arg(long, value_name = "GLOB")]
     exclude: Vec<String>,
-    /// Take the paths that match, which the last release had and BUILD lacks, away from players; may be repeated
+    /// Delete the paths that match from players' installs; needed for each path that BUILD no longer has; may be repeated
     #[arg(long, value_name = "GLOB")]
     drop: Vec<String>,
     /// Let players run the files that match, whatever their mode here; may be repeated [default: as in the last release]
@@ -67,7 +67,7 @@ pub(crate) struct RecipeArgs {
     parts: Vec<(String, String)>,
     // Gains a launch at which players have the release already. Off because nobody can install it until
     // `unlock` is run. Turn it on for a pre-load. See journal/sealed-releases-and-parts.md.
-    /// Let players fetch the release, but see none of its files until `unlock`; `release` writes unlock.key
+    /// Encrypt the release, so that players can pre-load it but read nothing until `unlock`; `release` writes unlock.key
     #[arg(long)]
     sealed: bool,
     // `Recipe::force` says why this is off.
@@ -81,7 +81,6 @@ pub(crate) struct RecipeArgs {
 }
 
 pub(crate) fn release(args: ReleaseArgs) -> Result<(), Failure> {
-    crate::log::install_for_warnings();
     if args.web_confirms {
         return Err(Failure::WebConfirms);
     }

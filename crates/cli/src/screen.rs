@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::{ErrorKind, Write, stderr, stdout};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use indicatif::{HumanBytes, HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 use patchswarm_runtime::files::FileContext;
@@ -12,9 +12,7 @@ use patchswarm_runtime::{MirrorReason, Options, Part, Report, Status};
 use patchswarm_trust::{PatchId, PeerId};
 use serde::Serialize;
 
-use crate::args::PeerArgs;
 use crate::failure::Failure;
-use crate::log;
 use crate::outlet::{EVENTS, REMARKS};
 
 const SLOWED: &str = "this key has already had the whole patch from the publisher's servers, so they \
@@ -29,35 +27,11 @@ const EXPULSIONS_SHOWN: u32 = 3;
 /// How a command tells what happens. If in neither way, it talks to a person.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Voice {
-    json: bool,
-    log: bool,
+    pub(crate) json: bool,
+    pub(crate) log: bool,
 }
 
 impl Voice {
-    pub(crate) fn of_player(args: &PeerArgs) -> Self {
-        Self { json: args.json, log: args.log.is_asked_for() }
-    }
-
-    pub(crate) fn of_server(args: &PeerArgs) -> Self {
-        Self { json: args.json, log: args.log.is_asked_for() || !args.json }
-    }
-
-    pub(crate) fn with_json(json: bool) -> Self {
-        Self { json, log: false }
-    }
-
-    /// For an event that comes before there is a [`Screen`].
-    pub(crate) fn show(self, event: &impl serde::Serialize, line: &str) {
-        if let Some(event) = serde_json::to_string(event).ok().filter(|_| self.json) {
-            EVENTS.send(&event);
-        }
-        if self.log {
-            tracing::info!("{line}");
-        } else if self.is_personal() {
-            REMARKS.send(line);
-        }
-    }
-
     fn is_personal(self) -> bool {
         !self.json && !self.log
     }
@@ -70,6 +44,8 @@ pub(crate) struct Screen {
     /// Present while there is a download to show.
     bar: Option<ProgressBar>,
     progress_reports: u32,
+    /// Present for an update: when it began, or last printed a line in the bar's place.
+    fraction_said_at: Option<Instant>,
     expulsions: u32,
     /// Present if the process serves several patches, so that each line says whose it is.
     patch: Option<PatchId>,
@@ -83,6 +59,19 @@ impl Screen {
         };
         let bar = is_player.then(new_bar);
         Self { voice, path, bar, ..Self::default() }
+    }
+
+    /// Its bar shows [a fraction](Self::show_fraction) of all the work, and not the peer's bytes.
+    pub(crate) fn of_an_update(install: &Path, voice: Voice) -> Self {
+        let style = ProgressStyle::with_template("{percent:>3}% {wide_bar} {msg}");
+        let bar = Some(new_bar().with_style(style.expect("the template is valid")));
+        Self {
+            voice,
+            path: install.into(),
+            bar,
+            fraction_said_at: Some(Instant::now()),
+            ..Self::default()
+        }
     }
 
     /// For what is about no one peer.
@@ -118,14 +107,20 @@ impl Screen {
         }
     }
 
-    /// Progress with something other than the download.
-    pub(crate) fn show_task(&mut self, done_bytes: u64, total_bytes: u64, doing: &str) {
-        let has_begun = done_bytes > 0 || self.bar.as_ref().is_some_and(|bar| !bar.is_hidden());
-        if self.voice.is_personal()
-            && has_begun
-            && let Some(line) = self.progress(done_bytes, total_bytes, doing.into())
-        {
-            self.say(&line);
+    pub(crate) fn show_fraction(&mut self, fraction: f64, doing: String) {
+        let percent = (fraction * 100.0) as u64;
+        let is_due = |it: &mut Instant| it.elapsed().as_secs() >= PLAIN_EVERY.into();
+        match self.bar.as_ref().filter(|_| self.voice.is_personal()) {
+            Some(bar) if !bar.is_hidden() => {
+                bar.set_length(100);
+                bar.set_position(percent);
+                bar.set_message(doing);
+            }
+            Some(_) if self.fraction_said_at.take_if(is_due).is_some() => {
+                self.fraction_said_at = Some(Instant::now());
+                self.say(&format!("{percent}% {doing}"));
+            }
+            _ => {}
         }
     }
 
@@ -141,7 +136,7 @@ impl Screen {
     pub(crate) fn show(&mut self, report: &Report) {
         if self.voice.log {
             let _span = self.span();
-            log::report(report);
+            patchswarm_monitor::log_report(report);
         }
         self.show_json(report);
         if !self.voice.is_personal() {
@@ -209,9 +204,9 @@ impl Screen {
             Report::MirrorUsed { reason } => {
                 format!("using a web mirror, because {}", why(*reason))
             }
-            Report::MirrorFailed { message, .. } | Report::Unconfirmed { message, .. } => {
-                message.clone()
-            }
+            Report::NoTicket { message, .. }
+            | Report::MirrorFailed { message, .. }
+            | Report::Unconfirmed { message, .. } => message.clone(),
             Report::Changed { generation } => format!(
                 "generation {generation} of {path} has changed since it was saved, and is \
                  left as it is; to restore it, run this command again with --repair"
@@ -254,7 +249,7 @@ impl Screen {
 
     /// Moves the bar, or returns a line if there is no terminal to draw one on.
     fn progress(&mut self, done_bytes: u64, total_bytes: u64, pace: String) -> Option<String> {
-        let bar = self.bar.as_ref()?;
+        let bar = self.bar.as_ref().filter(|_| self.fraction_said_at.is_none())?;
         if !bar.is_hidden() {
             bar.set_length(total_bytes);
             bar.set_position(done_bytes);

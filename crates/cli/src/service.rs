@@ -1,15 +1,12 @@
 //! `patchswarm serve`. The comments on these items are the help text.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::path::PathBuf;
 
 use clap::Args;
 use patchswarm_monitor::Monitor;
 use patchswarm_protocol::Role;
-use patchswarm_runtime::{Controls, Error, Options, Trust, files};
-use patchswarm_server::Releases;
-use patchswarm_service::{Certificate, Config, Enrolment, Host, Join, parse_region};
+use patchswarm_service::{Certificate, Event, Hosting, Seeding, Serving, parse_region};
 use patchswarm_store::{ServiceSettings, Settings};
 use serde_json::json;
 
@@ -17,10 +14,6 @@ use crate::args::{OriginOnlyArgs, PeerArgs};
 use crate::failure::Failure;
 use crate::orders::Steering;
 use crate::screen::{Screen, Voice};
-use crate::serve::{Server, tune_process};
-
-/// How soon a server with no origin notices a stop.
-const TICK: Duration = Duration::from_millis(100);
 
 const NOT_FOR_SEEDERS: [&str; 9] = [
     "key",
@@ -73,106 +66,51 @@ pub(crate) struct ServeArgs {
     pub(crate) peer: PeerArgs,
 }
 
-pub(crate) fn serve(args: &ServeArgs, voice: Voice) -> Result<(), Failure> {
-    args.peer.log.install();
-    let role = if args.join.is_some() { Role::Seeder } else { Role::Origin };
-    tune_process(role);
+pub(crate) fn serve(args: ServeArgs, voice: Voice) -> Result<(), Failure> {
+    let (peer, role) = (&args.peer, if args.join.is_some() { Role::Seeder } else { Role::Origin });
+    patchswarm_runtime::tune_process(role);
     patchswarm_runtime::share_a_few_heaps();
-    let (controls, monitor) = (Steering::start(&args.peer)?.controls(), Monitor::new(role));
-    let folder = args.peer.state.as_deref().expect("the option is required");
-    let served = match args.join.clone().zip(args.token_file.clone()) {
-        Some(service) => args.seed(service, folder, (monitor, &controls), voice),
-        None => args.host(folder, (monitor, &controls), voice),
+    let serving = Serving {
+        folder: peer.state.as_deref().expect("the option is required"),
+        http: peer.http.endpoint(),
+        monitor: Monitor::new(role),
+        controls: Steering::start(peer)?.controls(),
+        options: &|location, loaded, part, state| peer.options_for(location, loaded, part, state),
+        events: &|event| show(event, peer, voice),
     };
-    match served {
-        Ok(()) | Err(Failure::Service(patchswarm_service::Error::Runtime(Error::Stopped))) => {}
-        failure => return failure,
-    }
+    let certificate = args.tls_cert.zip(args.tls_key);
+    match args.join.zip(args.token_file) {
+        Some((url, token_file)) => serving.seed(Seeding {
+            url,
+            token_file,
+            region: args.region.unwrap_or("default".into()),
+            public_address: peer.public_address.map(Into::into),
+            up_limit: peer.limits().up,
+            publisher: peer.trust.publisher,
+        }),
+        None => serving.host(Hosting {
+            settings: args.config.unwrap_or(Settings::FILE.into()),
+            keys: args.keys,
+            origin: args.key.map(|key| args.origin.config(&key, None, peer)),
+            listen: args.api,
+            certificate: certificate.map(|(chain, key)| Certificate { chain, key }),
+        }),
+    }?;
     Screen::of_process(voice).show_end();
     Ok(())
 }
 
-impl ServeArgs {
-    fn host(
-        &self,
-        folder: &Path,
-        (monitor, controls): (Monitor, &Controls),
-        voice: Voice,
-    ) -> Result<(), Failure> {
-        let path = self.config.as_deref().unwrap_or(Settings::FILE.as_ref());
-        let settings = Settings::read(path).map_err(patchswarm_service::Error::from)?;
-        let (trust, complete) =
-            (Trust::new(Some(settings.game), false), self.origin.completion(Some(path))?);
-        let beside_the_key = self.key.as_deref().and_then(Path::parent);
-        let host = Host::start(&Config {
-            settings,
-            keys: self.keys.as_deref().or(beside_the_key).unwrap_or(Path::new("")).into(),
-            origin: self.key.as_deref().map(files::read_key).transpose()?.map(|it| it.id()),
-            folder: folder.join("service"),
-            listen: self.api,
-            certificate: self
-                .tls_cert
-                .clone()
-                .zip(self.tls_key.clone())
-                .map(|(chain, key)| Certificate { chain, key }),
-            monitor: monitor.clone(),
-            controls: controls.clone(),
-        })?;
-        if let Some(address) = host.address() {
-            voice.show(
-                &json!({ "event": "service", "listen": address }),
-                &format!("the service listens on {address}"),
-            );
+fn show(event: Event, peer: &PeerArgs, voice: Voice) {
+    let screen = Screen::of_process(voice);
+    match event {
+        Event::Listening(address) => {
+            screen.show_json(&json!({ "event": "service", "listen": address }));
+            screen.show_line(&format!("the service listens on {address}"));
         }
-        let Some(key) = &self.key else {
-            let site = self.peer.http.endpoint().serve(&monitor, None, 0)?;
-            site.iter().for_each(|it| Screen::of_process(voice).show_http(it.address()));
-            while !controls.is_stopped() {
-                std::thread::sleep(TICK);
-            }
-            return Ok(());
-        };
-        let (releases, origin) = (
-            Releases::Followed { channels: host.channels(), store: folder.into() },
-            Some(self.origin.config(key, None, &self.peer)),
-        );
-        let has_a_service = host.address().is_some();
-        // Surveys bring players the least speed, so the service needs them with no dashboard too.
-        let complete = &|options: Options| complete(Options { surveys: has_a_service, ..options });
-        Server { releases, origin, trust, state: None, monitor, complete }
-            .run(&self.peer, controls, voice)
-    }
-
-    fn seed(
-        &self,
-        (url, token_file): (String, PathBuf),
-        folder: &Path,
-        (monitor, controls): (Monitor, &Controls),
-        voice: Voice,
-    ) -> Result<(), Failure> {
-        let state = folder.join("state");
-        let enrolment = Enrolment::start(Join {
-            url,
-            token_file,
-            region: self.region.clone().unwrap_or("default".into()),
-            public_address: self.peer.public_address.map(Into::into),
-            up_limit: self.peer.limits().up,
-            state: state.clone(),
-            folder: folder.join("service"),
-            monitor: monitor.clone(),
-            controls: controls.clone(),
-        })?;
-        let (game, releases) = (
-            enrolment.game(),
-            Releases::Followed { channels: enrolment.channels(), store: folder.into() },
-        );
-        voice.show(&json!({ "event": "enrolled", "game": game }), "this seeder has enrolled");
-        let trust = Trust::new(self.peer.publisher.or(Some(game)), false);
-        let complete = &|options| Options { ticket: enrolment.ticket(), ..options };
-        let served =
-            Server { releases, origin: None, trust, state: Some(state), monitor, complete }
-                .run(&self.peer, controls, voice);
-        enrolment.finish()?;
-        served
+        Event::Enrolled(game) => {
+            screen.show_json(&json!({ "event": "enrolled", "game": game }));
+            screen.show_line("this seeder has enrolled");
+        }
+        Event::Server(event) => crate::serve::show(event, peer, voice),
     }
 }

@@ -1,15 +1,17 @@
 //! `patchswarm update`, `status`, `verify` and `installed`.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use clap::Args;
 use indicatif::HumanBytes;
 use patchswarm_monitor::Monitor;
+use patchswarm_protocol::Role;
 use patchswarm_runtime::{self as runtime, Part};
 use patchswarm_update::{
-    Condition, Error, Named, Options, Parts, Phase, Problem, Release, Report, Updater,
-    finish_after, load_manifest_for_status, load_manifest_to_verify, load_manifest_unless_stopped,
+    Condition, Error, Named, Options, Parts, Problem, Release, Report, Target, Updater,
+    load_manifest_to_verify,
 };
 use serde_json::json;
 
@@ -17,13 +19,12 @@ use crate::args::{PeerArgs, TrustArgs};
 use crate::failure::Failure;
 use crate::orders::Steering;
 use crate::screen::{Screen, Voice, answer};
+use crate::update_bar::UpdateBar;
 
 /// Outlasts an origin's restart. A script that nobody watches must end, and can run the command again.
 const ASK_FOR: Duration = Duration::from_secs(90);
 
-const TICKET_LOOK_EVERY: Duration = Duration::from_millis(250);
-
-#[derive(Debug, Args)]
+#[derive(Clone, Debug, Args)]
 pub(crate) struct UpdateArgs {
     /// The release's manifest, or a channel: a file or, with a pin, a URL
     manifest: PathBuf,
@@ -155,131 +156,82 @@ pub(crate) struct InstalledArgs {
 }
 
 pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
-    let &UpdateArgs {
-        ref install, linger, allow_older, replace, quick, max_disk: disk_max, ..
-    } = args;
-    let began_at = Instant::now();
-    args.peer.log.install();
-    crate::serve::tune_process(patchswarm_protocol::Role::Player);
-    let steering = Steering::start(&args.peer)?;
-    let told = |error| match error {
-        Error::Stopped | Error::CancelledButKept if steering.controls().is_cancelled() => {
-            patchswarm_update::cancel_run(install, args.fetch_only)
-                .map_or_else(Failure::from, |()| Failure::Cancelled)
-        }
-        error => error.into(),
+    patchswarm_runtime::tune_process(Role::Player);
+    let (controls, monitor) = (Steering::start(&args.peer)?.controls(), Monitor::new(Role::Player));
+    let mut screen = Screen::of_an_update(&args.install, voice);
+    let (site, refusal) = match args.peer.http.endpoint().serve(&monitor, None, 0) {
+        Ok(site) => (site, Ok(())),
+        // The update is told, so that it still finishes a half updated game.
+        Err(error) => (None, Err(Error::Caller { code: error.code(), message: error.to_string() })),
     };
-    let finish = |failure| finish_despite(failure, args, &steering.controls(), voice);
-    let loaded = load(args, &steering.controls(), voice).map_err(told)?;
-    let part = Part::Player { output: install.clone(), linger, repair: true };
-    let peer = args.peer.options_for(&args.manifest, loaded, part, Options::default_state(install));
-    let peer = peer.map_err(|it| finish(Failure::from(it)))?;
-    let (monitor, patch) = (Monitor::new(peer.part.role()), peer.manifest.id());
-    monitor.watch(&peer);
-    let site =
-        args.peer.http.endpoint().serve(&monitor, None, 0).map_err(|it| finish(it.into()))?;
-    let mut screen = Screen::new(&peer, voice);
-    let ask_for = args.ask_for.unwrap_or(if args.peer.commands { Duration::MAX } else { ASK_FOR });
-    let (install, unconfirmed, fetch_only) = (install.clone(), args.unconfirmed, args.fetch_only);
-    let options = Options {
-        install,
-        product: args.product.clone(),
-        cohort: args.cohort.clone(),
-        linger,
-        keep_current: args.keep_current,
-        allow_older,
-        replace,
-        quick,
-        unconfirmed,
-        ask_for,
-        wait_for_key: args.ask_for.unwrap_or(Duration::MAX),
-        parts: args.parts.clone(),
-        fetch_only,
-        disk_max,
-        began_at,
-        peer,
+    let target = Target {
+        fetch_only: args.fetch_only,
+        disk_max: args.max_disk,
+        ..Target::new(&args.manifest, args.peer.trust(), &args.install)
     };
-    let mut updater = Updater::start(options)?;
-    steering.hand_over(updater.controls().clone());
+    let (own, watching, first) = (args.clone(), monitor.clone(), Arc::new(OnceLock::new()));
+    let patch = first.clone();
+    let mut updater = Updater::open(target, controls.clone(), move |options| {
+        own.adjust(options)?;
+        watching.watch(&options.peer);
+        first.get_or_init(|| options.peer.manifest.id());
+        refusal
+    })?;
     site.iter().for_each(|site| screen.show_http(site.address()));
-    let mut ticket_file = args.peer.ticket.clone();
+    let (mut ticket_file, mut bar) = (args.peer.ticket.clone(), UpdateBar::default());
     while let Some(report) = updater.next_report() {
-        tell_the_monitor(&monitor, patch, &report);
+        patch.get().inspect(|patch| monitor.observe_update(**patch, &report));
+        bar.show(&mut screen, &report, &controls);
         show(&mut screen, &report, &args.install);
         if let Report::NeedsTicket { .. } = report
             && let Some(path) = ticket_file.take()
         {
-            watch_ticket(path, updater.controls().clone())?;
+            controls.watch_ticket(path)?;
         }
     }
-    updater.wait().map_err(told)?;
+    updater.wait()?;
     screen.show_end();
     Ok(())
 }
 
-fn tell_the_monitor(monitor: &Monitor, patch: patchswarm_trust::PatchId, report: &Report) {
-    let for_monitor = match report {
-        Report::Peer(report) => Some((**report).clone()),
-        &Report::Saved { swarm_bytes, mirror_bytes, .. }
-        | &Report::Fetched { swarm_bytes, mirror_bytes, .. } => {
-            Some(runtime::Report::Saved { swarm_bytes, mirror_bytes, confirmed: true })
-        }
-        Report::Phase { phase, .. } if *phase != Phase::Downloading => {
-            monitor.note_other_work(patch);
-            None
-        }
-        _ => None,
-    };
-    for_monitor.iter().for_each(|report| monitor.observe(patch, report));
-}
-
-fn load(
-    args: &UpdateArgs,
-    controls: &runtime::Controls,
-    voice: Voice,
-) -> Result<runtime::Loaded, Error> {
-    let UpdateArgs { manifest, install, peer, .. } = args;
-    let tell = |report| peer.show_early(&report);
-    load_manifest_unless_stopped(manifest, peer.trust(), install, controls, &tell)
-        .map_err(|it| finish_despite(it, args, controls, voice))
-}
-
-/// An update that cannot start still finishes a half updated game.
-fn finish_despite<E: From<Error>>(
-    error: E,
-    args: &UpdateArgs,
-    controls: &runtime::Controls,
-    voice: Voice,
-) -> E {
-    let UpdateArgs { install, max_disk, fetch_only, .. } = args;
-    let show = |report| _ = describe(&report, install).inspect(|line| voice.show(&report, line));
-    if *fetch_only { error } else { finish_after(error, install, *max_disk, controls, show) }
-}
-
-/// Gives the update each ticket that is written to this file, until the process ends.
-fn watch_ticket(path: PathBuf, controls: runtime::Controls) -> Result<(), runtime::Error> {
-    let watch = move || loop {
-        runtime::files::read_ticket(&path).into_iter().for_each(|it| controls.set_ticket(it));
-        std::thread::sleep(TICKET_LOOK_EVERY);
-    };
-    std::thread::Builder::new().spawn::<_, ()>(watch).map(drop).map_err(runtime::Error::System)
+impl UpdateArgs {
+    fn adjust(&self, options: &mut Options) -> Result<(), Error> {
+        let &Self { linger, keep_current, allow_older, replace, quick, unconfirmed, .. } = self;
+        let by_default = if self.peer.commands { Duration::MAX } else { ASK_FOR };
+        *options = Options {
+            product: self.product.clone(),
+            cohort: self.cohort.clone(),
+            linger,
+            keep_current,
+            allow_older,
+            replace,
+            quick,
+            unconfirmed,
+            ask_for: self.ask_for.unwrap_or(by_default),
+            wait_for_key: self.ask_for.unwrap_or(Duration::MAX),
+            parts: self.parts.clone(),
+            peer: self.peer.over(options.peer.clone())?,
+            ..options.clone()
+        };
+        options.peer.part = Part::Player { output: self.install.clone(), linger, repair: true };
+        Ok(())
+    }
 }
 
 pub(crate) fn status(args: &StatusArgs) -> Result<(), Failure> {
     let StatusArgs { common: args, parts, cohort, allow_older, replace, correct_clock, max_disk } =
         args;
-    let controls = runtime::Controls::default();
-    let manifest = load_manifest_for_status(&args.manifest, args.trust, &args.install, &controls)?;
-    let mut options = Options::new(manifest, args.install.clone());
-    (options.peer.publisher, options.peer.location) =
-        (args.trust.publisher, Some(args.manifest.clone()));
-    options.peer.state = args.state.clone().unwrap_or(options.peer.state);
-    options.parts.clone_from(parts);
-    options.cohort.clone_from(cohort);
-    options.product.clone_from(&args.product);
-    (options.allow_older, options.replace) = (*allow_older, *replace);
-    (options.peer.correct_clock, options.disk_max) = (*correct_clock, *max_disk);
-    let status = patchswarm_update::status(&options, &controls)?;
+    let target = Target::new(&args.manifest, args.trust, &args.install);
+    let status =
+        Target { disk_max: *max_disk, ..target }.status(&Default::default(), |options| {
+            args.state.iter().for_each(|it| options.peer.state.clone_from(it));
+            options.parts.clone_from(parts);
+            options.cohort.clone_from(cohort);
+            options.product.clone_from(&args.product);
+            (options.allow_older, options.replace) = (*allow_older, *replace);
+            options.peer.correct_clock = *correct_clock;
+            Ok(())
+        })?;
     if args.json {
         return answer(json!(status));
     }
@@ -373,22 +325,8 @@ pub(crate) fn installed(InstalledArgs { install, json }: &InstalledArgs) -> Resu
 }
 
 fn show(screen: &mut Screen, report: &Report, install: &Path) {
-    match report {
-        Report::Peer(report) => return screen.show(report),
-        &Report::Phase { phase, done_bytes, total_bytes } => {
-            screen.show_json(report);
-            let doing = match phase {
-                Phase::Checking => "checking the files",
-                // The peer's own progress fills the bar meanwhile.
-                Phase::Downloading => return,
-                Phase::Applying => "making the new files",
-                Phase::Rewriting => "rewriting large files in place",
-                Phase::Committing => "moving the new files into place",
-            };
-            return screen.show_task(done_bytes, total_bytes, doing);
-        }
-        Report::Fetched { .. } | Report::Saved { .. } => screen.end_bar(),
-        _ => {}
+    if let Report::Peer(report) = report {
+        return screen.show(report);
     }
     screen.show_json(report);
     describe(report, install).inspect(|line| screen.show_line(line));
@@ -396,7 +334,7 @@ fn show(screen: &mut Screen, report: &Report, install: &Path) {
 
 fn describe(report: &Report, install: &Path) -> Option<String> {
     Some(match report {
-        Report::Peer(_) | Report::Phase { .. } => return None,
+        Report::Peer(_) | Report::Release { .. } | Report::Phase { .. } => return None,
         Report::Planned { from, download_bytes, disk_bytes, in_place } => format!(
             "downloading {} of {}, with {} of disk{}",
             HumanBytes(*download_bytes),

@@ -1,7 +1,8 @@
 //! Whom HTTPS trusts, and what to say when it does not trust a server.
 
 use std::error::Error;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, kx_group};
@@ -10,6 +11,41 @@ use rustls::{CertificateError, ClientConfig, RootCertStore};
 use rustls_platform_verifier::Verifier;
 
 use crate::FetchError;
+
+/// Reading the system's certificates takes about 10 ms, and an update makes five clients as it starts. A process that
+/// stays must still learn of a new authority.
+const REUSED_FOR: Duration = Duration::from_secs(2);
+
+/// The system's certificates, as they were read at one time.
+#[derive(Clone)]
+struct Loaded {
+    at: Instant,
+    /// `None` if the system has no certificates.
+    verifier: Option<Arc<Verifier>>,
+    file_fault: Option<String>,
+}
+
+impl Loaded {
+    fn recently(provider: &Arc<CryptoProvider>) -> Self {
+        static LATEST: Mutex<Option<Loaded>> = Mutex::new(None);
+        let mut latest = LATEST.lock().unwrap_or_else(PoisonError::into_inner);
+        latest.take_if(|it| it.at.elapsed() > REUSED_FOR);
+        latest.get_or_insert_with(|| Self::now(provider.clone())).clone()
+    }
+
+    fn now(provider: Arc<CryptoProvider>) -> Self {
+        let named = named_by_variable();
+        let file_fault = named.as_ref().err().cloned();
+        let verifier = match named.unwrap_or_default() {
+            roots if roots.is_empty() => Verifier::new(provider),
+            roots => Verifier::new_with_extra_roots(roots, provider),
+        };
+        if let Err(error) = &verifier {
+            tracing::warn!(%error, "found no certificates, so no HTTPS server will be trusted");
+        }
+        Self { at: Instant::now(), verifier: verifier.ok().map(Arc::new), file_fault }
+    }
+}
 
 /// What was seen while the trusted certificates were loaded.
 #[derive(Debug)]
@@ -26,21 +62,11 @@ impl Certificates {
         let provider = Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() });
         let builder = ClientConfig::builder_with_provider(provider.clone());
         let builder = builder.with_safe_default_protocol_versions().expect("ring has them all");
-        let named = named_by_variable();
-        let file_fault = named.as_ref().err().cloned();
-        let verifier = match named.unwrap_or_default() {
-            roots if roots.is_empty() => Verifier::new(provider),
-            roots => Verifier::new_with_extra_roots(roots, provider),
-        };
+        let Loaded { verifier, file_fault, .. } = Loaded::recently(&provider);
         let verifying = match verifier {
-            Ok(verifier) => {
-                builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier))
-            }
+            Some(verifier) => builder.dangerous().with_custom_certificate_verifier(verifier),
             // A system without certificates can still use plain HTTP.
-            Err(error) => {
-                tracing::warn!(%error, "found no certificates, so no HTTPS server will be trusted");
-                builder.with_root_certificates(RootCertStore::empty())
-            }
+            None => builder.with_root_certificates(RootCertStore::empty()),
         };
         (verifying.with_no_client_auth(), Self { file_fault })
     }

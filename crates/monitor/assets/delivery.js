@@ -27,7 +27,7 @@ export function showDelivery({ delivery }) {
   show("bill", bytes(bill.total_bytes));
   show("bill-note", `seeders ${bytes(bill.seeder_bytes)} · origins ${bytes(bill.origin_bytes)} · CDN ${bytes(bill.mirror_bytes)}`);
   fillTable("regions", [...regions, { name: "all", players, seeders }].map(row));
-  const least = least_mbit ? `the CDN helps below ${bitRate(1e6 * least_mbit)}` : "no least speed is set";
+  const least = least_mbit ? `the CDN helps below ${bitRate(1e6 * least_mbit)}` : "no minimum speed is set";
   const tone = seeders_wanted > seeders.listed ? "warn" : undefined;
   show("fleet-note", `Seeders wanted: ${whole(seeders_wanted)} · ${least} · ${whole(banned)} banned`, tone);
 }

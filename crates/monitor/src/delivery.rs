@@ -10,10 +10,10 @@ use crate::estimate::Estimate;
 use crate::launch::Launch;
 use crate::service::{Bill, Fleet, Outcome};
 
-/// With no least speed, a player that would take more is slow below this: 10 Mbit/s, at which 40 GB take nine hours.
+/// With no minimum speed, a player that would take more is slow below this: 10 Mbit/s, at which 40 GB take nine hours.
 const SLOW_BYTES_PER_S: u64 = 1_250_000;
 
-/// Mirrors give whole generations, so a survey may find a player somewhat under the least speed.
+/// Mirrors give whole generations, so a survey may find a player somewhat under the minimum speed.
 const LEAST_SPEED_PART: f64 = 0.7;
 
 /// The seeders that are wanted would use this part of their uplinks.
@@ -53,8 +53,8 @@ pub(crate) fn judge(launch: &Launch, board: &Board) -> Verdict {
     let had_seeders = board.has_had_seeders || fleet.lost > 0;
     let cdn = match least {
         _ if board.servers.mirrors.is_empty() => "The release has no CDN to turn to.",
-        None => "The CDN does not help, since no least speed is set.",
-        Some(_) => "The CDN is asked for what the swarm falls short of the least speed.",
+        None => "The CDN does not help, since no minimum speed is set.",
+        Some(_) => "The CDN is asked for what the swarm falls short of the minimum speed.",
     };
     let cause = match (has_no_seeder, fleet.lost) {
         (true, _) if had_seeders => "Every seeder has stopped".into(),
@@ -74,7 +74,7 @@ pub(crate) fn judge(launch: &Launch, board: &Board) -> Verdict {
     Verdict { seeders_gone, players_slow }
 }
 
-/// Enough to send what the seeders and the mirrors send now, and what players lack of the least speed.
+/// Enough to send what the seeders and the mirrors send now, and what players lack of the minimum speed.
 pub(crate) fn seeders_wanted(launch: &Launch) -> u64 {
     let (target, fleet) = (least_speed(launch).unwrap_or(SLOW_BYTES_PER_S), fleet(launch));
     let swarms = || one_of_each_swarm(launch).filter_map(|it| it.swarm.as_ref());
@@ -185,7 +185,8 @@ mod tests {
     fn slow_players_with_room_on_their_lines_are_an_alarm_that_names_the_cause() {
         let (verdict, _) = after(&[(3, short(90)), (0, short(4)), (0, short(4))], None);
         let text = verdict.players_slow.unwrap();
-        for part in ["24 of 24", "4.0 Mbit/s", "Every seeder has stopped", "no least speed is set"]
+        for part in
+            ["24 of 24", "4.0 Mbit/s", "Every seeder has stopped", "no minimum speed is set"]
         {
             assert!(text.contains(part), "{text}");
         }

@@ -1,7 +1,7 @@
-//! A peer's metrics and health check, and an origin's launch dashboard, over HTTP.
+//! A peer's metrics and health check, and an origin's launch dashboard, over HTTP. Also the lines of its log.
 //!
 //! It only reads the peers' [`Report`]s, on a thread of its own, so no request can hold a peer
-//! up or change what it does. docs/operations.md lists the endpoints.
+//! up or change what it does. docs/reference.md lists the endpoints.
 
 mod api;
 mod board;
@@ -11,6 +11,7 @@ mod estimate;
 mod health;
 mod history;
 mod launch;
+mod log;
 mod metrics;
 mod probe;
 mod problems;
@@ -32,6 +33,7 @@ use board::Board;
 pub use endpoint::{Endpoint, ListenError};
 pub use launch::ChannelStatus;
 use launch::Shared;
+pub use log::log_report;
 use server::Server;
 pub use service::{Bill, Fleet, Load, Outcome, ServiceStatus, Trouble, Waits};
 
@@ -78,6 +80,23 @@ impl Monitor {
         }
         launch.boards.entry(patch).and_modify(|it| it.observe(report, Instant::now()));
         launch.choose_main();
+    }
+
+    /// Takes one of the reports of the update that runs that peer.
+    pub fn observe_update(&self, patch: PatchId, report: &patchswarm_update::Report) {
+        use patchswarm_update::{Phase, Report as Update};
+
+        match report {
+            Update::Peer(report) => self.observe(patch, report),
+            &Update::Saved { swarm_bytes, mirror_bytes, .. }
+            | &Update::Fetched { swarm_bytes, mirror_bytes, .. } => {
+                self.observe(patch, &Report::Saved { swarm_bytes, mirror_bytes, confirmed: true });
+            }
+            Update::Phase { phase, .. } if *phase != Phase::Downloading => {
+                self.note_other_work(patch);
+            }
+            _ => {}
+        }
     }
 
     /// An update is checking or changing the game's files, or a server copies a release. Neither needs a peer.

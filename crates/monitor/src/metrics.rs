@@ -1,4 +1,4 @@
-//! The peer's figures in Prometheus's text format. docs/operations.md lists them.
+//! The peer's figures in Prometheus's text format. docs/reference.md lists them.
 
 use std::time::Instant;
 
@@ -212,8 +212,8 @@ impl Sheet {
             service.banned as f64,
         )?;
         let least = f64::from(service.least_kbit) * 125.0;
-        self.gauge("least_bytes_per_second", "The least speed, or 0 for none.", least)?;
-        let help = "Enough to hold the least speed with no help from a mirror.";
+        self.gauge("least_bytes_per_second", "The minimum speed, or 0 for none.", least)?;
+        let help = "Enough to hold the minimum speed with no help from a mirror.";
         self.gauge("fleet_seeders_wanted", help, delivery::seeders_wanted(launch) as f64)
     }
 

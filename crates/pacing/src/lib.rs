@@ -20,6 +20,7 @@ mod address;
 mod baseline;
 mod bucket;
 mod downlink;
+mod flat_set;
 mod governor;
 mod handshakes;
 mod packet_size;
@@ -45,7 +46,7 @@ pub use race::{Brought, Race};
 pub use reordering::Reordering;
 pub use rhythm::{PERIOD_MAX, PERIOD_SHORT, Rhythm};
 pub use scheduler::{CommonOrder, Lane, Scheduler, Sent};
-pub use slim_map::SlimMap;
+pub use slim_map::{FlatMap, Holder, SlimMap};
 pub use uplink::{Loss, QUEUE_TARGET, Sample, Uplink};
 pub use window::Window;
 

@@ -1,40 +1,75 @@
-//! An ordered map for a few large values, such as one for each link.
+//! Ordered maps in one sorted list, for a few entries, such as one for each link.
 //!
 //! A `BTreeMap` makes room for eleven values at a time, and rising keys leave half of that empty.
-//! This one takes room only for the values that it has. It has the same methods and the same order.
-//! Adding or removing a key moves all later keys, so it suits some thousands of entries at most.
+//! These take room only for the values that they have. They have the same methods and the same order.
+//! Adding or removing a key moves all later keys, so they suit some thousands of entries at most.
 
-use std::ops::{Bound, Index, Range, RangeBounds};
+use std::borrow::BorrowMut;
+use std::marker::PhantomData;
+use std::ops::Index;
 use std::{iter, slice};
 
-type Slot<K, V> = (K, Box<V>);
-type Iter<'a, K, V> = iter::Map<slice::Iter<'a, Slot<K, V>>, fn(&Slot<K, V>) -> (&K, &V)>;
-type IterMut<'a, K, V> =
-    iter::Map<slice::IterMut<'a, Slot<K, V>>, fn(&mut Slot<K, V>) -> (&K, &mut V)>;
+type Iter<'a, K, V, H> = iter::Zip<slice::Iter<'a, K>, iter::Map<slice::Iter<'a, H>, fn(&H) -> &V>>;
+type IterMut<'a, K, V, H> =
+    iter::Zip<slice::Iter<'a, K>, iter::Map<slice::IterMut<'a, H>, fn(&mut H) -> &mut V>>;
 
-/// Keys in order, each with its value.
+/// Keys in order, each with a large value in a box.
 #[derive(Clone, Debug)]
-pub struct SlimMap<K, V>(Vec<Slot<K, V>>);
+pub struct SlimMap<K, V, H = Box<V>> {
+    /// Apart from the values, so that a search reads few lines of the cache.
+    keys: Vec<K>,
+    values: Vec<H>,
+    value: PhantomData<V>,
+}
+
+/// The same for small values, which lie side by side.
+pub type FlatMap<K, V> = SlimMap<K, V, V>;
+
+/// How a map holds a value: as it is, or in a box.
+pub trait Holder<V>: From<V> + BorrowMut<V> {
+    /// Gives the value back.
+    fn into_value(self) -> V;
+}
+
+impl<V> Holder<V> for V {
+    fn into_value(self) -> V {
+        self
+    }
+}
+
+impl<V> Holder<V> for Box<V> {
+    fn into_value(self) -> V {
+        *self
+    }
+}
 
 /// A key's place in a [`SlimMap`], whether or not it has a value.
-pub struct Entry<'a, K, V> {
-    slots: &'a mut Vec<Slot<K, V>>,
+pub struct Entry<'a, K, V, H> {
+    map: &'a mut SlimMap<K, V, H>,
     key: K,
     place: Result<usize, usize>,
 }
 
+/// Inserts into a list that grows by an eighth at a time. One that doubles is a third empty on average.
+fn insert_snugly<T>(list: &mut Vec<T>, at: usize, item: T) {
+    if list.len() == list.capacity() {
+        list.reserve_exact(list.len() / 8 + 1);
+    }
+    list.insert(at, item);
+}
+
 #[allow(missing_docs, reason = "each does what `BTreeMap`'s method of that name does")]
-impl<K: Ord, V> SlimMap<K, V> {
+impl<K: Ord, V, H: Holder<V>> SlimMap<K, V, H> {
     pub const fn new() -> Self {
-        Self(Vec::new())
+        Self { keys: Vec::new(), values: Vec::new(), value: PhantomData }
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.keys.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.keys.is_empty()
     }
 
     pub fn contains_key(&self, key: &K) -> bool {
@@ -42,88 +77,99 @@ impl<K: Ord, V> SlimMap<K, V> {
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.place(key).ok().map(|at| &*self.0[at].1)
+        self.place(key).ok().map(|at| self.values[at].borrow())
     }
 
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        self.place(key).ok().map(|at| &mut *self.0[at].1)
+        self.place(key).ok().map(|at| self.values[at].borrow_mut())
     }
 
-    pub fn entry(&mut self, key: K) -> Entry<'_, K, V> {
-        Entry { place: self.place(&key), key, slots: &mut self.0 }
+    pub fn entry(&mut self, key: K) -> Entry<'_, K, V, H> {
+        Entry { place: self.place(&key), key, map: self }
     }
 
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
         match self.place(&key) {
-            Ok(at) => return Some(std::mem::replace(&mut self.0[at].1, value)),
-            Err(at) => self.0.insert(at, (key, Box::new(value))),
+            Ok(at) => return Some(std::mem::replace(self.values[at].borrow_mut(), value)),
+            Err(at) => self.insert_at(at, key, value),
         }
         None
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        self.place(key).ok().map(|at| *self.0.remove(at).1)
+        let at = self.place(key).ok()?;
+        self.keys.remove(at);
+        let value = self.values.remove(at).into_value();
+        self.trim();
+        Some(value)
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(&K, &mut V) -> bool) {
-        self.0.retain_mut(|(key, value)| keep(key, value));
+        let (mut seen, mut kept) = (0, 0);
+        self.values.retain_mut(|value| {
+            let stays = keep(&self.keys[seen], value.borrow_mut());
+            self.keys.swap(kept, seen);
+            (seen, kept) = (seen + 1, kept + usize::from(stays));
+            stays
+        });
+        self.keys.truncate(kept);
+        self.trim();
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&K, &V)> + ExactSizeIterator + Clone {
-        self.0.iter().map(open)
+        self.keys.iter().zip(self.values())
     }
 
     pub fn iter_mut(&mut self) -> impl DoubleEndedIterator<Item = (&K, &mut V)> {
-        self.0.iter_mut().map(open_mut)
+        self.keys.iter().zip(self.values.iter_mut().map(H::borrow_mut))
     }
 
     pub fn keys(&self) -> impl DoubleEndedIterator<Item = &K> + ExactSizeIterator + Clone {
-        self.iter().map(|(key, _)| key)
+        self.keys.iter()
     }
 
     pub fn values(&self) -> impl DoubleEndedIterator<Item = &V> + ExactSizeIterator + Clone {
-        self.iter().map(|(_, value)| value)
+        self.values.iter().map(H::borrow)
     }
 
     pub fn values_mut(&mut self) -> impl DoubleEndedIterator<Item = &mut V> {
-        self.iter_mut().map(|(_, value)| value)
+        self.values.iter_mut().map(H::borrow_mut)
     }
 
-    pub fn range(&self, keys: impl RangeBounds<K>) -> Iter<'_, K, V> {
-        self.0[self.places(keys)].iter().map(open)
+    fn insert_at(&mut self, at: usize, key: K, value: V) {
+        insert_snugly(&mut self.keys, at, key);
+        insert_snugly(&mut self.values, at, value.into());
     }
 
-    pub fn range_mut(&mut self, keys: impl RangeBounds<K>) -> IterMut<'_, K, V> {
-        let places = self.places(keys);
-        self.0[places].iter_mut().map(open_mut)
+    /// Gives back room once a quarter of it is empty.
+    fn trim(&mut self) {
+        let len = self.len();
+        if self.values.capacity() > len + len / 3 + 2 {
+            self.keys.shrink_to(len + len / 8);
+            self.values.shrink_to(len + len / 8);
+        }
     }
 
     fn place(&self, key: &K) -> Result<usize, usize> {
-        self.0.binary_search_by(|(other, _)| other.cmp(key))
-    }
-
-    fn places(&self, keys: impl RangeBounds<K>) -> Range<usize> {
-        let from = (keys.start_bound(), Bound::Unbounded);
-        let start = self.0.partition_point(|(key, _)| !from.contains(key));
-        start..start + self.0[start..].iter().take_while(|(key, _)| keys.contains(key)).count()
+        self.keys.binary_search(key)
     }
 }
 
 #[allow(missing_docs, reason = "each does what `BTreeMap`'s method of that name does")]
-impl<'a, K, V> Entry<'a, K, V> {
+impl<'a, K: Ord, V, H: Holder<V>> Entry<'a, K, V, H> {
     pub fn and_modify(self, change: impl FnOnce(&mut V)) -> Self {
         if let Ok(at) = self.place {
-            change(&mut self.slots[at].1);
+            change(self.map.values[at].borrow_mut());
         }
         self
     }
 
     pub fn or_insert_with(self, make: impl FnOnce() -> V) -> &'a mut V {
         let at = self.place.unwrap_or_else(|at| {
-            self.slots.insert(at, (self.key, Box::new(make())));
+            self.map.insert_at(at, self.key, make());
             at
         });
-        &mut self.slots[at].1
+        self.map.values[at].borrow_mut()
     }
 
     pub fn or_insert(self, value: V) -> &'a mut V {
@@ -138,21 +184,13 @@ impl<'a, K, V> Entry<'a, K, V> {
     }
 }
 
-fn open<K, V>((key, value): &Slot<K, V>) -> (&K, &V) {
-    (key, value)
-}
-
-fn open_mut<K, V>((key, value): &mut Slot<K, V>) -> (&K, &mut V) {
-    (key, value)
-}
-
-impl<K, V> Default for SlimMap<K, V> {
+impl<K, V, H> Default for SlimMap<K, V, H> {
     fn default() -> Self {
-        Self(Vec::new())
+        Self { keys: Vec::new(), values: Vec::new(), value: PhantomData }
     }
 }
 
-impl<K: Ord, V> Index<&K> for SlimMap<K, V> {
+impl<K: Ord, V, H: Holder<V>> Index<&K> for SlimMap<K, V, H> {
     type Output = V;
 
     fn index(&self, key: &K) -> &V {
@@ -160,7 +198,7 @@ impl<K: Ord, V> Index<&K> for SlimMap<K, V> {
     }
 }
 
-impl<K: Ord, V> FromIterator<(K, V)> for SlimMap<K, V> {
+impl<K: Ord, V, H: Holder<V>> FromIterator<(K, V)> for SlimMap<K, V, H> {
     fn from_iter<I: IntoIterator<Item = (K, V)>>(entries: I) -> Self {
         let mut map = Self::new();
         entries.into_iter().for_each(|(key, value)| _ = map.insert(key, value));
@@ -168,21 +206,21 @@ impl<K: Ord, V> FromIterator<(K, V)> for SlimMap<K, V> {
     }
 }
 
-impl<'a, K, V> IntoIterator for &'a SlimMap<K, V> {
+impl<'a, K, V, H: Holder<V>> IntoIterator for &'a SlimMap<K, V, H> {
     type Item = (&'a K, &'a V);
-    type IntoIter = Iter<'a, K, V>;
+    type IntoIter = Iter<'a, K, V, H>;
 
     fn into_iter(self) -> Self::IntoIter {
-        self.0.iter().map(open)
+        self.keys.iter().zip(self.values.iter().map(H::borrow as fn(&H) -> &V))
     }
 }
 
-impl<'a, K, V> IntoIterator for &'a mut SlimMap<K, V> {
+impl<'a, K, V, H: Holder<V>> IntoIterator for &'a mut SlimMap<K, V, H> {
     type Item = (&'a K, &'a mut V);
-    type IntoIter = IterMut<'a, K, V>;
+    type IntoIter = IterMut<'a, K, V, H>;
 
     fn into_iter(self) -> Self::IntoIter {
-        self.0.iter_mut().map(open_mut)
+        self.keys.iter().zip(self.values.iter_mut().map(H::borrow_mut as fn(&mut H) -> &mut V))
     }
 }
 
@@ -193,8 +231,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_answers_as_a_btree_map_does() {
-        let (mut slim, mut tree) = (SlimMap::new(), BTreeMap::new());
+    fn both_answer_as_a_btree_map_does() {
+        compare(SlimMap::<u32, u32>::new());
+        compare(FlatMap::new());
+    }
+
+    fn compare<H: Holder<u32>>(mut slim: SlimMap<u32, u32, H>) {
+        let mut tree = BTreeMap::new();
         for step in 0..2000_u32 {
             let key = step.wrapping_mul(2_654_435_761) >> 27;
             match step % 7 {
@@ -210,9 +253,7 @@ mod tests {
                 }
             }
             assert_eq!(slim.get(&(key / 2)), tree.get(&(key / 2)));
-            assert!(slim.iter().eq(&tree) && slim.range(..key).eq(tree.range(..key)));
-            let keys = (Bound::Excluded(key / 2), Bound::Included(key));
-            assert!(slim.range_mut(keys).eq(tree.range_mut(keys)));
+            assert!(slim.iter().eq(&tree));
         }
     }
 }

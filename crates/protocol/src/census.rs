@@ -16,7 +16,7 @@ use serde::Serialize;
 use crate::context::Context;
 use crate::failures::Failures;
 use crate::freshness::Routes;
-use crate::wire::{Failure, Message};
+use crate::wire::{Failure, Message, SEEDERS_ANSWERS_MAX};
 use crate::{Fault, LinkId, Role, Settings, Time};
 
 /// An origin aims for this many answers, which count the swarm to within a tenth, 19 times in 20.
@@ -352,10 +352,10 @@ fn round_time(cx: &Context) -> Duration {
 
 /// For one survey. A player's 16, sent twice, hold up the slowest uplink for a tenth of a second.
 /// A seeder has room for more than are wanted, so that the origin notices when it asks too many.
-pub(crate) fn answers_max(role: Role) -> usize {
+fn answers_max(role: Role) -> usize {
     match role {
         Role::Player => 16,
-        Role::Seeder => 512,
+        Role::Seeder => SEEDERS_ANSWERS_MAX,
         Role::Origin => 1024,
     }
 }

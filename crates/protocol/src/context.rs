@@ -9,7 +9,7 @@ use patchswarm_trust::{Identity, Manifest, PeerId, Register};
 use crate::conduct::Conduct;
 use crate::random::Streams;
 use crate::reach::Reaches;
-use crate::store::{Done, Job, Outcome, Task};
+use crate::store::{Done, Job, Outcome, Serials, Task};
 use crate::watchdog::Watchdog;
 use crate::wire::Message;
 use crate::workload::Workload;
@@ -53,9 +53,7 @@ pub(crate) struct Context {
     pub(crate) message_cost: usize,
     /// Links to cut once the part that noticed the fault has finished its step.
     pub(crate) blamed: Vec<(LinkId, Fault)>,
-    /// The serial of the latest seal or key.
-    pub(crate) last_freshness: u64,
-    serial: u64,
+    pub(crate) serials: Serials,
 }
 
 impl Context {
@@ -88,26 +86,8 @@ impl Context {
             workload: Workload::default(),
             message_cost: 0,
             blamed: Vec::new(),
-            last_freshness: 0,
-            serial: 0,
+            serials: Serials::default(),
         }
-    }
-
-    /// Orders arrivals, seals and keys among themselves. Freshness rests on this, not on a clock.
-    pub(crate) fn next_serial(&mut self) -> u64 {
-        self.serial += 1;
-        self.serial
-    }
-
-    /// Whether no block, seal or key has come after this one.
-    pub(crate) fn is_latest_serial(&self, serial: u64) -> bool {
-        self.serial == serial
-    }
-
-    /// The serial for a seal or a key.
-    pub(crate) fn next_freshness(&mut self) -> u64 {
-        self.last_freshness = self.next_serial();
-        self.last_freshness
     }
 
     pub(crate) fn send(&mut self, link: LinkId, message: Message) {
@@ -116,7 +96,9 @@ impl Context {
 
     pub(crate) fn work(&mut self, task: Task) {
         let job = Job(Box::new(task), self.now);
-        self.watchdog.began(job.writes());
+        if !job.uses_the_page_file() {
+            self.watchdog.began(job.writes());
+        }
         self.workload.trials += usize::from(job.is_a_trial());
         self.outputs.push_back(Output::Work(job));
     }
@@ -124,7 +106,9 @@ impl Context {
     /// A job from [`Self::work`] has ended.
     pub(crate) fn take_back(&mut self, Outcome(done, given_at, was_a_trial): Outcome) -> Done {
         self.workload.trials = self.workload.trials.saturating_sub(was_a_trial.into());
-        self.watchdog.ended();
+        if !matches!(*done, Done::PagesWritten(_) | Done::PagesRead(_)) {
+            self.watchdog.ended();
+        }
         if let Done::Blended(..) | Done::Reviewed(..) = *done {
             self.workload.audited(given_at, self.now, self.interval);
         }

@@ -5,7 +5,7 @@ use patchswarm_trust::{ChainId, Digest, PatchId, PeerId};
 use serde::{Deserialize, Serialize};
 
 use crate::Role;
-use crate::statements::Act;
+use crate::statements_io::Act;
 
 /// Numbers the blocks that one run of a peer receives, in order of arrival.
 pub type Arrival = u64;

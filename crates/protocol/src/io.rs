@@ -5,41 +5,15 @@ use std::time::Duration;
 
 use patchswarm_trust::{Conviction, Manifest, PatchId, PeerId, Ticket};
 
-use crate::statements::{Heard, Order};
+use crate::statements_io::{Heard, Order};
 use crate::store::{Job, Outcome};
 use crate::wire::{Address, Home, Message};
-use crate::{Afterwards, ClockPolicy, Event, Goal, Holding, Memo, Now, Time};
-
-/// Names one connection. A driver never uses a number twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId(pub u64);
-
-/// A peer, as its driver sees it. [`crate::Node`] is the honest one.
-pub trait Machine {
-    /// Takes one input. The driver then drains [`Machine::poll`].
-    fn handle(&mut self, now: Now, input: Input);
-
-    /// The same for an input of a turn that ends with a call of [`Machine::handle`]. What follows from
-    /// it may wait until then, and be done once for the whole turn.
-    fn handle_among_others(&mut self, now: Now, input: Input) {
-        self.handle(now, input);
-    }
-
-    /// The next thing to do. Outputs are carried out in order: an event is on record, and a memo
-    /// is written, before any later message leaves.
-    fn poll(&mut self) -> Option<Output>;
-
-    /// When the peer wants [`Input::Woke`], unless another input comes first.
-    fn wake_at(&self) -> Time;
-
-    /// The honest state, for progress reports.
-    fn node(&self) -> &crate::Node;
-}
+use crate::{Afterwards, ClockPolicy, Event, Goal, Holding, LinkId, Memo};
 
 /// Something that happened to a peer.
 #[derive(Debug)]
 pub enum Input {
-    /// The time from [`Machine::wake_at`] has come.
+    /// The time from [`crate::Machine::wake_at`] has come.
     Woke,
     /// The transport has authenticated a new connection.
     Linked {
@@ -137,6 +111,8 @@ pub enum Input {
     /// The proof against this peer has rotted, or is gone. The peer stays shut out as if on an
     /// origin's word, and the proof is fetched again.
     ProofLost(PeerId),
+    /// A player that began with no ticket has been given this one.
+    Ticket(patchswarm_trust::Ticket),
     /// The user wants the proof against a peer that we shut out on an origin's word.
     FetchProof(PeerId),
     /// About the publisher's statements, for the release that the node was started with.

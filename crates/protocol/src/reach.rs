@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use patchswarm_pacing::SlimMap;
+use patchswarm_pacing::{FlatMap, SlimMap};
 use patchswarm_trust::{Catalogue, Manifest, Numbering, PatchId, PeerId, Ticket, VerifyError};
 
 use crate::wire::{Listed, Message};
@@ -31,7 +31,7 @@ pub(crate) struct Reaches {
     pub(crate) catalogue: Catalogue,
     /// The lead is first. Empty unless the swarm is a game's.
     pub(crate) own: Vec<Own>,
-    links: SlimMap<LinkId, Link>,
+    links: FlatMap<LinkId, Link>,
 }
 
 struct Link {

@@ -9,7 +9,7 @@ use patchswarm_trust::{Identity, Manifest, PeerId, Register, Ticket};
 use serde::{Deserialize, Serialize};
 
 use crate::Memo;
-use crate::statements::Place;
+use crate::statements_io::Place;
 use crate::wire::Contact;
 
 /// A peer's part in the launch.

@@ -1,4 +1,4 @@
-//! The kinds of failure that a launcher tells apart. docs/commands.md lists them, and the C
+//! The kinds of failure that a launcher tells apart. docs/reference.md lists them, and the C
 //! interface's header is generated from this file too.
 
 /// How something ended. The numbers never change, and are also the program's exit codes.
@@ -33,6 +33,6 @@ pub enum Code {
     Bug = 12,
     /// The channel has expired, or the command got no yes. The download is kept, and the game is unchanged.
     Unconfirmed = 13,
-    /// The new version can be played, but its later parts were given no yes. Their download is kept.
+    /// The new version can be played, but its later parts or its successor were given no yes. Their download is kept.
     PartsUnconfirmed = 14,
 }

@@ -156,6 +156,12 @@ impl Controls {
         self.0.send_modify(|wishes| wishes.bytes_afterwards = bytes);
     }
 
+    /// The time and the bytes that have been said to follow the download.
+    pub fn after_download(&self) -> (Option<Duration>, u64) {
+        let wishes = self.wishes();
+        (wishes.time_afterwards, wishes.bytes_afterwards)
+    }
+
     /// Lets an update change the game with no word that the release still stands. It hears out whoever it
     /// can reach all the same. Call it when the player has chosen to take that risk; it cannot be undone.
     pub fn go_on_unconfirmed(&self) {

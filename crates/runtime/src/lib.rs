@@ -36,7 +36,7 @@
 //! | pause, limit the rates, stop uploading, cancel | [`Controls`], from any thread |
 //! | learn how it ended | [`Peer::wait`] |
 //!
-//! `examples/launcher.rs` does all of this, and `docs/launcher.md` is the guide.
+//! `examples/launcher.rs` does all of this, and `docs/guide/launchers.md` is the guide.
 //!
 //! A peer has one thread for the network and the protocol, and a few for everything that touches
 //! payloads. Whatever waits for the disk to sync runs on a thread of its own.
@@ -60,6 +60,7 @@ mod login;
 mod lone_desk;
 mod opened;
 mod options;
+mod orders;
 mod patch;
 mod paths;
 mod peer;
@@ -76,6 +77,7 @@ mod start;
 mod state;
 mod statements;
 mod swarms;
+mod tickets;
 #[cfg_attr(not(feature = "time-servers"), path = "no_time_servers.rs")]
 mod time_servers;
 mod totals;
@@ -88,7 +90,9 @@ pub use controls::{Controls, on_stop_signal};
 pub use copying::{copy_patch, count_beside_copies};
 pub use desk::{Answer, OriginCalls};
 pub use driver::backlog::Backlog;
-pub use driver::{ask_without_a_peer, exchange_statements, open_port, report_failure};
+pub use driver::{
+    ask_without_a_peer, exchange_statements, exchange_unless_stopped, open_port, report_failure,
+};
 pub use early_hashes::EarlyHashes;
 pub use early_reads::EarlyReads;
 pub use error::Error;
@@ -102,7 +106,9 @@ pub use location::{
     load_manifest_as_published, load_manifest_unless_stopped, resolve_hint,
 };
 pub use lone_desk::LoneDesk;
-pub use options::{Limits, Manners, Options, Part, RATES, check_mirror, check_rates};
+pub use options::{
+    Limits, Manners, Options, Part, RATES, bits_per_second, check_mirror, check_rates,
+};
 pub use patch::{PARTIAL, Selected, cancel_download, ensure_room};
 pub use patchswarm_mirror::{Miss, Reason as MirrorReason, without_password};
 pub use patchswarm_net::PortFault;
@@ -126,6 +132,7 @@ pub use statements::{
     Asker, NOTE, read_statements, read_with_servers, statement_location, withdrawal_location,
 };
 pub use swarms::Swarms;
+pub use tickets::may_use_the_cdn_without_a_ticket;
 pub use time_servers::check_time_servers;
 pub use totals::Totals;
 pub use watched_file::{Sighting, WatchedFile};
@@ -136,20 +143,35 @@ pub fn unix_ms() -> u64 {
     std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
-/// Saves a player about 5 MiB, by having its few threads allocate from one heap. This holds for
-/// the whole process, so it is the program's choice; call it before starting any thread.
-pub fn share_one_heap() {
+/// Makes the choices that hold for a whole process, and so are left to a program that runs nothing but such peers.
+/// Call it before starting any thread. It may fork a child, so the process may get a `SIGCHLD`.
+pub fn tune_process(role: patchswarm_protocol::Role) {
+    use patchswarm_protocol::Role;
+
+    allow_a_child();
+    match role {
+        Role::Player => {
+            share_one_heap();
+            watch_downloads();
+        }
+        Role::Seeder => map_served_files(),
+        Role::Origin => {}
+    }
+}
+
+/// Saves a player about 5 MiB, by having its few threads allocate from one heap.
+fn share_one_heap() {
     platform::limit_heaps(1);
 }
 
-/// The same for a server whose releases come and go. Their threads would wander over eight heaps for each
+/// Limits the heaps of a server whose releases come and go, for the whole process. Their threads would wander over eight heaps for each
 /// core, and leave a peak in every one.
 pub fn share_a_few_heaps() {
     platform::limit_heaps(4);
 }
 
-/// Saves processor time, by having the allocator keep freed blocks for the next ones. Like
-/// [`share_one_heap`], this holds for the whole process.
+/// Saves processor time, by having the allocator keep freed blocks for the next ones. This
+/// holds for the whole process.
 pub fn reuse_freed_blocks() {
     platform::reuse_freed_blocks();
 }
@@ -161,9 +183,7 @@ pub fn return_freed_memory() {
 
 /// Lets origins under a filter of system calls learn whether a time service keeps the clock. The filter may kill
 /// whoever asks, so a forked child tries that first. Without this, such a clock counts as not synchronised.
-///
-/// The process gets a `SIGCHLD`, so it is the program's choice; call it before starting any peer.
-pub fn allow_a_child() {
+fn allow_a_child() {
     platform::allow_a_child();
 }
 

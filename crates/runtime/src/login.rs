@@ -3,9 +3,14 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use crate::service_error::ServiceError;
 use crate::{Error, files};
+
+/// How soon the wait for a token notices a stop.
+const POLL: Duration = Duration::from_millis(20);
 
 /// The most bytes in a token. Web servers commonly allow this much in one header.
 pub const TOKEN_LEN_MAX: usize = 8192;
@@ -25,8 +30,21 @@ impl Login {
         Self(Arc::new(move || read_token(&path)))
     }
 
-    pub(crate) fn token(&self) -> Result<String, Error> {
-        self.0()
+    /// The function may wait for the player, so a stop leaves it behind on its thread.
+    pub(crate) fn token(&self, is_stopped: &dyn Fn() -> bool) -> Result<String, Error> {
+        let (login, (sender, token)) = (self.clone(), mpsc::channel());
+        let ask = move || sender.send(login.0()).ok();
+        std::thread::Builder::new().name("login".into()).spawn(ask).map_err(Error::System)?;
+        while !is_stopped() {
+            match token.recv_timeout(POLL) {
+                Ok(token) => return token,
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => {
+                    return Err(ServiceError::NoToken("its function has panicked".into()).into());
+                }
+            }
+        }
+        Err(Error::Stopped)
     }
 }
 

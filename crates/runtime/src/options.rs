@@ -299,6 +299,15 @@ pub fn check_rates(rates: &[Option<u64>]) -> Result<(), Error> {
     }
 }
 
+/// A rate that a person has given in Mbit/s, or else what to give.
+pub fn bits_per_second(mbit: f64) -> Result<u64, String> {
+    let rate = (mbit * 1e6).round() as u64;
+    check_rates(&[Some(rate)]).map(|()| rate).map_err(|_| {
+        let [min, max] = [RATES.start(), RATES.end()].map(|&it| it as f64 / 1e6);
+        format!("give a rate from {min} to {max}, or leave the option out for no limit")
+    })
+}
+
 /// Refuses a URL that no mirror can have.
 pub fn check_mirror(url: &str) -> Result<(), Error> {
     let refusal = |reason| Error::BadMirror { url: crate::without_password(url), reason };

@@ -46,6 +46,9 @@ pub enum Report {
     /// Nothing has moved for a few seconds, or the reason for that has changed. The message says
     /// what to do. [`Status::stalled`] shows when it is over.
     Stalled { reason: Stall, message: String },
+    /// The player has no ticket, for the reason in the message, and keeps asking for one if it has a login. It
+    /// `uses_cdn` meanwhile if the studio allows that, and otherwise waits.
+    NoTicket { uses_cdn: bool, message: String },
     /// The publisher has changed the addresses of the origins, or the mirrors.
     Amended { serial: u64, origins: Vec<String>, mirrors: Vec<String> },
     /// The publisher has withdrawn the patch. No block moves any more, and nothing is deleted. A

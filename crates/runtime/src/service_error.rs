@@ -21,6 +21,8 @@ pub enum ServiceError {
     Refused(Refusal),
     #[error("the game's service at {url} {reason}; try again later")]
     Down { url: String, reason: String },
+    #[error("the login or the game's service is slow to answer; try again later")]
+    Slow,
     #[error("the game names no service; its studio sets one up with [service] in patchswarm.toml")]
     NotNamed,
     #[error("there is no token: {0}")]
@@ -30,6 +32,10 @@ pub enum ServiceError {
 impl ServiceError {
     /// Its kind, for a program to act on.
     pub fn code(&self) -> Code {
-        if matches!(self, Self::Down { .. }) { Code::Network } else { Code::Credentials }
+        if matches!(self, Self::Down { .. } | Self::Slow) {
+            Code::Network
+        } else {
+            Code::Credentials
+        }
     }
 }

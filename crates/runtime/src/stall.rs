@@ -29,7 +29,7 @@ pub enum Stall {
     NoKeys,
     /// There are neighbours, but none sends anything of use.
     NoBlocks,
-    /// The game has no origins, and no mirror sends anything of use.
+    /// The game has no origins or the player no ticket, and no mirror sends anything of use.
     NoMirror,
 }
 

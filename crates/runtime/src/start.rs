@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use patchswarm_protocol::statements::Why;
 use patchswarm_protocol::{Event, Progress, Settings, Stored};
-use patchswarm_trust::{CHAIN_LEN_MAX, Identity, Manifest, PeerId, Ticket, VerifyError};
+use patchswarm_trust::{CHAIN_LEN_MAX, Identity, Manifest, Ticket};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::clock::Clock;
@@ -22,6 +22,7 @@ use crate::record::Record;
 use crate::report::Reports;
 use crate::state::{Kept, Resume, State, is_any_unlisted};
 use crate::swarms::{Call, Entry, Inbox, Swarms, Tenure};
+use crate::tickets::ticket_to_start_with;
 use crate::workers::joined;
 use crate::{
     Act, Cleared, Controls, Ending, Error, KeeperSetup, Keepers, Options, Part, Report, Tell,
@@ -207,7 +208,7 @@ fn open(
     let (options, state) = open_state(options, &mut swarms, watcher, stopped)?;
     let mut clock = Clock::new(options.clock_shift.as_deref())?;
     ensure_unexpired(&options, clock.read().now.wall_ms)?;
-    let (identity, ticket) = credentials(&options, &state, &controls)?;
+    let (identity, ticket) = credentials(&options, &state, (&controls, &reports))?;
     // The journals take their room on the disk before the patch does.
     let mut place = match swarms.map(|it| it.enter(options.manifest.swarm())) {
         Some(Entry::Guest(node)) => Place::In(node),
@@ -415,8 +416,8 @@ fn give_name_back(options: &Options, state: &Arc<State>, stopped: GiveUp) -> Res
 
 fn credentials(
     options: &Options,
-    state: &State,
-    controls: &Controls,
+    state: &Arc<State>,
+    owner: (&Controls, &Reports),
 ) -> Result<(Identity, Option<Ticket>), Error> {
     let manifest = &options.manifest;
     if let Part::Origin { key, .. } = &options.part {
@@ -430,29 +431,7 @@ fn credentials(
         state.tie_to_this_place(options.ticket.as_ref())?;
     }
     let identity = state.identity()?;
-    let peer: PeerId = identity.id();
-    let fitting = options.ticket.clone().filter(|it| it.may_admit(manifest, &peer).is_ok());
-    let mut ticket = fitting.or_else(|| state.ticket(&peer));
-    if let (None, Some(login), false) = (&ticket, &options.login, manifest.terms().open) {
-        let given = ticket.insert(crate::service::ticket_for(login, manifest, peer, controls)?);
-        if let Err(error) = state.keep_ticket(given) {
-            tracing::warn!(%error, "the next run will ask for a ticket again");
-        }
-        // The service knows of an unban before a cache's list of seeders does.
-        if given.may_admit(manifest, &peer) == Err(VerifyError::TicketBarred) {
-            return Ok((identity, ticket));
-        }
-    }
-    let ticket = ticket.or_else(|| options.ticket.clone());
-    match &ticket {
-        Some(ticket) => {
-            ticket
-                .may_admit(manifest, &peer)
-                .map_err(|reason| Error::BadTicket { peer, reason })?;
-        }
-        None if !manifest.terms().open => return Err(Error::NoTicket(peer)),
-        None => {}
-    }
+    let ticket = ticket_to_start_with(options, state, identity.id(), owner)?;
     Ok((identity, ticket))
 }
 

@@ -81,6 +81,10 @@ pub struct OriginConfig {
     pub listen: Option<SocketAddr>,
     /// Its limits meanwhile.
     pub limits: Limits,
+    /// See [`Options::relay_limit`].
+    pub relay_limit: u64,
+    /// See [`Options::time_servers`]. With none, those in the game's settings count.
+    pub time_servers: Vec<String>,
 }
 
 /// Something that has happened. A `patch` is absent if the server only ever has one.
@@ -148,6 +152,17 @@ impl Channels {
 impl From<Vec<PathBuf>> for Channels {
     fn from(locations: Vec<PathBuf>) -> Self {
         Self(Arc::new(Mutex::new(locations)))
+    }
+}
+
+impl OriginConfig {
+    /// With the time servers that are in force, checked.
+    pub(crate) fn completed(mut self) -> Result<Self, crate::Error> {
+        if let Some(path) = self.settings.as_ref().filter(|_| self.time_servers.is_empty()) {
+            self.time_servers = patchswarm_store::Settings::read(path)?.time_servers;
+        }
+        patchswarm_runtime::check_time_servers(&self.time_servers)?;
+        Ok(self)
     }
 }
 

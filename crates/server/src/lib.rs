@@ -30,10 +30,12 @@ pub use crate::error::Error;
 
 /// Serves until `controls` are stopped, or nothing can be served. `events` is called from several threads.
 pub fn run(
-    config: &Config,
+    mut config: Config,
     controls: &Controls,
     events: &(dyn Fn(Event) + Sync),
 ) -> Result<(), Error> {
+    config.origin = config.origin.map(OriginConfig::completed).transpose()?;
+    let config = &config;
     let served = match &config.releases {
         Releases::Given(given) => given::run(config, given, controls, events),
         Releases::Followed { channels, store } => {

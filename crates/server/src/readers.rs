@@ -48,7 +48,7 @@ pub(crate) fn watch_store(sources: &Sources, store: &StoreAt, controls: &Control
                     }
                     Ok(Polled::Missing) => SourceRead::Absent,
                     Ok(Polled::Changed(stored)) => {
-                        let read = Ledger::from_bytes(&stored.bytes).map_or_else(
+                        let read = Ledger::from_shared(&stored.bytes).map_or_else(
                             |error| SourceRead::Failed(error.to_string()),
                             SourceRead::Fresh,
                         );

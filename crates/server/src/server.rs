@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
@@ -22,6 +23,10 @@ use crate::{Config, Error, Event, import, lock, readers};
 
 /// How soon an order or a changed ledger is acted on.
 pub(crate) const TICK: Duration = Duration::from_millis(50);
+
+/// A node ends with its last release, and its links with it. So a release that is dropped waits this long for a
+/// successor that is starting. One that must first be copied for longer is not worth serving the old one meanwhile.
+const SUCCESSOR_WAIT: Duration = Duration::from_secs(5);
 
 /// How often the copies of each game's memory are compared with what was saved.
 const SCRUB_EVERY: Duration = Duration::from_secs(10);
@@ -55,6 +60,8 @@ pub(crate) struct Server<'a> {
     pub(crate) events: &'a (dyn Fn(Event) + Sync),
     /// Where earlier programs may have kept withdrawals.
     earlier_folders: Vec<PathBuf>,
+    /// See [`Folders::former_states`].
+    former_states: Vec<PathBuf>,
     /// The games for which those have been read, with the handovers that were known then.
     imported: Mutex<Vec<Game>>,
     /// The first, which the server ends with.
@@ -68,6 +75,8 @@ pub(crate) struct Serving {
     pub(crate) controls: Controls,
     /// Those of its present peer and its present copy.
     steered: Mutex<Vec<Controls>>,
+    /// Whether its first peer has started, or the first try at one has ended.
+    has_begun: AtomicBool,
 }
 
 /// Where a server keeps what it knows.
@@ -92,8 +101,8 @@ impl<'a> Server<'a> {
             // Each release reports any other fault.
             claimed => claimed.ok(),
         };
-        let earlier_folders =
-            [state.clone()].into_iter().chain(store.clone()).chain(former_states).collect();
+        let own = [state.clone()].into_iter().chain(store.clone());
+        let earlier_folders = own.chain(former_states.iter().cloned()).collect();
         let origin = key.as_ref().map(Identity::id);
         let keepers = Keepers::open(KeeperSetup { state: state.clone(), spare: store, origin })?;
         let controls = Controls::default();
@@ -109,6 +118,7 @@ impl<'a> Server<'a> {
             keepers,
             events,
             earlier_folders,
+            former_states,
             imported: Mutex::default(),
             failure: Mutex::default(),
             _claim: claim,
@@ -120,6 +130,7 @@ impl<'a> Server<'a> {
         let keeper = self.keepers.keeper(game);
         let mut imported = lock(&self.imported);
         if !imported.contains(game) {
+            self.former_states.iter().try_for_each(|it| keeper.recall_from(it))?;
             for (patch, withdrawal) in import::withdrawals(&self.earlier_folders, game)? {
                 keeper.keep_withdrawal(patch, &withdrawal);
             }
@@ -153,6 +164,7 @@ impl<'a> Server<'a> {
     ) {
         self.spawn(scope, || self.scrub());
         let mut running = BTreeMap::<PatchId, (Arc<Serving>, ScopedJoinHandle<()>)>::new();
+        let mut steady_at = Instant::now();
         loop {
             self.owner.copy_all_but_a_cancel_to(&self.controls);
             running.retain(|_, (_, thread)| !thread.is_finished());
@@ -166,9 +178,16 @@ impl<'a> Server<'a> {
             }
             self.sources.report(&self.monitor);
             let listed = catalog.listed();
-            running
-                .values()
-                .for_each(|(it, _)| it.steer(&self.controls, listed.contains(&it.patch)));
+            let has_begun = |patch: &PatchId| {
+                running.get(patch).is_some_and(|(it, _)| it.has_begun.load(Ordering::Relaxed))
+            };
+            let is_changing = !listed.is_empty() && !listed.iter().any(has_begun);
+            steady_at = if is_changing { steady_at } else { Instant::now() };
+            let awaits_successor = is_changing && steady_at.elapsed() < SUCCESSOR_WAIT;
+            for (it, _) in running.values() {
+                let stays = awaits_successor && has_begun(&it.patch);
+                it.steer(&self.controls, stays || listed.contains(&it.patch));
+            }
             let patches = |running: &BTreeMap<_, _>| running.keys().copied().collect();
             if !self.controls.is_stopped() {
                 for patch in catalog.due(&patches(&running)) {
@@ -221,6 +240,7 @@ impl<'a> Server<'a> {
                 Report::Progress(at) => {
                     keeper.set_served(patch, at.detail.verified_bytes == at.total_bytes);
                 }
+                Report::Started { .. } => serving.note_begun(),
                 Report::Matched => keeper.set_served(patch, true),
                 Report::Withdrawn { .. } => keeper.set_served(patch, false),
                 _ => {}
@@ -277,7 +297,7 @@ impl Serving {
     fn new(patch: PatchId, server: &Controls) -> Self {
         let controls = Controls::default();
         server.copy_to(&controls);
-        Self { patch, controls, steered: Mutex::default() }
+        Self { patch, controls, steered: Mutex::default(), has_begun: false.into() }
     }
 
     /// From now on these get the owner's orders too.
@@ -289,6 +309,11 @@ impl Serving {
     /// For a release that begins again.
     pub(crate) fn forget_the_steered(&self) {
         lock(&self.steered).clear();
+    }
+
+    /// From now on no dropped release waits for this one.
+    pub(crate) fn note_begun(&self) {
+        self.has_begun.store(true, Ordering::Relaxed);
     }
 
     fn steer(&self, server: &Controls, is_listed: bool) {
@@ -327,7 +352,11 @@ pub(crate) fn options(
         Some(key) => Part::Origin { key: key.clone().into(), path, repair },
         None => Part::Seeder { path, repair },
     };
-    let options = (config.options)(location, loaded, part, state.clone())?;
+    let mut options = (config.options)(location, loaded, part, state.clone())?;
+    if let Some(origin) = &config.origin {
+        options.relay_limit = origin.relay_limit;
+        options.time_servers.clone_from(&origin.time_servers);
+    }
     let surveys = options.surveys || config.http.wants_surveys(config.role());
     Ok(Options { state, surveys, ..options })
 }

@@ -195,7 +195,7 @@ impl Sharing {
         let view = state.own.clone();
         drop(state);
         if view != *written {
-            match store.swap(&file, version.as_ref(), &records::encode(&file, &view)?)? {
+            match store.swap(&file, version.as_ref(), records::encode(&file, &view)?)? {
                 Some(new) => (*version, *written) = (Some(new), view),
                 // Nobody else writes it, so the reply to an earlier write was lost.
                 None => *version = store.read_versioned(&file)?.map(|it| it.version),
@@ -229,12 +229,10 @@ impl Publishing {
             .as_ref()
             .filter(|it| self.began_at.elapsed() < fleet::lease(fleet::beat(it.count())))
         {
-            let stays = |key: &PeerId| {
-                !rules.is_banned(&AccountId::of_seeder(key))
-                    && view.fleet.0.get(key).is_none_or(|it| !it.has_left)
-            };
+            let stays = |key: &PeerId| view.fleet.0.get(key).is_none_or(|it| !it.has_left);
             seeders.extend(list::entries(earlier).filter(|(_, it)| stays(&it.key)));
         }
+        seeders.retain(|(_, it)| !rules.is_banned(&AccountId::of_seeder(&it.key)));
         let Some(list) = list::sign(seeders, rules.barred(), key) else { return Ok(()) };
         let is_of_use = list.count() > 0 || list.bars_any() || service.controls.seeders().is_some();
         let list =

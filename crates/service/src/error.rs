@@ -14,8 +14,10 @@ pub enum Error {
     Runtime(#[from] patchswarm_runtime::Error),
     #[error(transparent)]
     Store(#[from] patchswarm_store::Error),
+    #[error(transparent)]
+    Server(#[from] patchswarm_server::Error),
     #[error(
-        "{} has no [service]; docs/serve.md says how to add one, and a plain origin needs --key",
+        "{} has no [service]; docs/reference.md says how to add one, and a plain origin needs --key",
         .0.display()
     )]
     NoService(PathBuf),
@@ -54,6 +56,7 @@ impl Error {
         match self {
             Self::Runtime(error) => error.code(),
             Self::Store(error) => error.code(),
+            Self::Server(error) => error.code(),
             Self::NoService(_) | Self::NoTls | Self::WhichPort => Code::Usage,
             Self::Listen { .. } | Self::Contended(_) | Self::RecordsSlow | Self::OddReply(_) => {
                 Code::Network

@@ -1,4 +1,9 @@
 //! The enrolled seeders. Each tells one server that it lives, and the servers share what they have heard.
+//!
+//! A heartbeat is a signed `POST /v1/seeders`, to the server that the seeder's key picks. The answer says when the
+//! next is due, and a seeder stays listed for twice that and 12 s. It is listed only once it serves a whole release,
+//! and a TCP connection to its port has worked. Each server publishes the union of what all have heard, so one that no
+//! seeder reaches empties no list.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -85,7 +90,11 @@ impl Fleet {
     }
 
     /// The seeders to list, with their regions. Those that were heard last come first.
+    ///
+    /// No lease runs out while nobody at all is heard. It is then more likely the servers that are cut off, and
+    /// newcomers need the list most. The seeders stay on it until they are forgotten.
     pub(crate) fn listed(&self, now_ms: u64) -> Vec<(&str, ListedSeeder)> {
+        let now_ms = self.0.values().map(|it| it.heard_ms).max().unwrap_or(0).min(now_ms);
         let mut members = Vec::from_iter(self.0.iter().filter(|(_, it)| it.lives(now_ms)));
         members.sort_by_key(|(_, it)| std::cmp::Reverse(it.heard_ms));
         let members = members.into_iter();
@@ -146,11 +155,19 @@ mod tests {
 
     #[test]
     fn a_seeder_is_listed_while_any_server_hears_it_and_is_lost_only_if_it_fell_silent() {
-        let mut ours = fleet(&[(1, 0, false), (2, 0, false), (3, 8, false), (4, 9, false)]);
+        let mut ours = fleet(&[(1, 0, false), (2, 0, false), (3, 8, false), (4, 11, false)]);
         ours.merge(&fleet(&[(2, 8, false), (3, 9, true), (4, 1, true)]));
         assert_eq!(Vec::from_iter(ours.listed(12).iter().map(|it| it.0)), ["r4", "r2"]);
         let all: monitor::Fleet = ours.by_region(12).into_values().sum();
         assert_eq!((all.listed, all.lost, all.capacity), (2, 1, 4));
+    }
+
+    #[test]
+    fn servers_that_hear_no_seeder_keep_the_list_as_it_was_until_they_forget_them() {
+        let mut ours = fleet(&[(1, 0, false), (2, 20, false), (3, 22, false), (4, 21, true)]);
+        assert_eq!(Vec::from_iter(ours.listed(60_000).iter().map(|it| it.0)), ["r3", "r2"]);
+        ours.forget_the_old(LOST_FOR_MS + 40);
+        assert!(ours.listed(LOST_FOR_MS + 40).is_empty());
     }
 
     #[test]

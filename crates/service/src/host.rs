@@ -37,27 +37,27 @@ const TIDY_EVERY: Duration = Duration::from_secs(5);
 const FAREWELL_MAX: Duration = Duration::from_secs(2);
 
 /// How to run the service.
-pub struct Config {
+pub(crate) struct Config {
     /// The game's. With no `[service]` in them, the host only finds the channels.
-    pub settings: Settings,
+    pub(crate) settings: Settings,
     /// The folder with `admission.key`, `operator.token` and `join.token`.
-    pub keys: PathBuf,
+    pub(crate) keys: PathBuf,
     /// The key of the origin beside it, if there is one.
-    pub origin: Option<PeerId>,
+    pub(crate) origin: Option<PeerId>,
     /// A folder for notes. None of them is needed.
-    pub folder: PathBuf,
+    pub(crate) folder: PathBuf,
     /// By default, every IPv4 address at the port in the service's URLs.
-    pub listen: Option<SocketAddr>,
+    pub(crate) listen: Option<SocketAddr>,
     /// With none, it may listen only on loopback.
-    pub certificate: Option<Certificate>,
+    pub(crate) certificate: Option<Certificate>,
     /// The origin's monitor, which shows the service's figures and has the proofs.
-    pub monitor: Monitor,
+    pub(crate) monitor: Monitor,
     /// The origin's controls. Stopping them ends the service's work.
-    pub controls: Controls,
+    pub(crate) controls: Controls,
 }
 
 /// The running service. Dropping it stops the controls.
-pub struct Host {
+pub(crate) struct Host {
     game: Arc<Game>,
     controls: Controls,
     running: Option<Running>,
@@ -72,7 +72,7 @@ struct Running {
 
 impl Host {
     /// Fails only for what is wrong on this machine. A store or a login that is down is waited for.
-    pub fn start(config: &Config) -> Result<Self, Error> {
+    pub(crate) fn start(config: &Config) -> Result<Self, Error> {
         if config.settings.service.is_none()
             && (config.origin.is_none() || config.listen.is_some() || config.certificate.is_some())
         {
@@ -87,12 +87,12 @@ impl Host {
     }
 
     /// Every channel of the game, for the origin to follow. Later ones are added.
-    pub fn channels(&self) -> Channels {
+    pub(crate) fn channels(&self) -> Channels {
         self.game.channels.clone()
     }
 
     /// Where the service listens, if there is one.
-    pub fn address(&self) -> Option<SocketAddr> {
+    pub(crate) fn address(&self) -> Option<SocketAddr> {
         self.running.as_ref().map(|it| it.address)
     }
 }

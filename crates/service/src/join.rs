@@ -38,29 +38,29 @@ const NOTE: &str = "enrolment";
 
 /// How a seeder joins.
 #[derive(Clone)]
-pub struct Join {
+pub(crate) struct Join {
     /// One of the service's servers. It names the others.
-    pub url: String,
+    pub(crate) url: String,
     /// The file of the token with which seeders join.
-    pub token_file: PathBuf,
+    pub(crate) token_file: PathBuf,
     /// See [`parse_region`](crate::parse_region).
-    pub region: String,
+    pub(crate) region: String,
     /// Where players call it. By default that is its port, at the address from which it calls the service.
-    pub public_address: Option<SocketAddr>,
+    pub(crate) public_address: Option<SocketAddr>,
     /// Its limit in bits a second.
-    pub up_limit: Option<u64>,
+    pub(crate) up_limit: Option<u64>,
     /// Its peers' state folder.
-    pub state: PathBuf,
+    pub(crate) state: PathBuf,
     /// A folder for its notes.
-    pub folder: PathBuf,
+    pub(crate) folder: PathBuf,
     /// The seeder's monitor.
-    pub monitor: Monitor,
+    pub(crate) monitor: Monitor,
     /// The seeder's controls. They are stopped if it is revoked.
-    pub controls: Controls,
+    pub(crate) controls: Controls,
 }
 
 /// A seeder that has enrolled.
-pub struct Enrolment {
+pub(crate) struct Enrolment {
     shared: Arc<Shared>,
     beater: Arc<Mutex<Beater>>,
 }
@@ -86,7 +86,7 @@ struct Beater {
 
 impl Enrolment {
     /// Waits for the service, unless this seeder has enrolled before.
-    pub fn start(join: Join) -> Result<Self, Error> {
+    pub(crate) fn start(join: Join) -> Result<Self, Error> {
         files::create_folder(&join.folder)?;
         let identity = peer_identity(&join.state)?;
         let runtime = Builder::new_current_thread().enable_all().build().map_err(Error::system)?;
@@ -126,22 +126,22 @@ impl Enrolment {
     }
 
     /// The game's pin.
-    pub fn game(&self) -> PeerId {
+    pub(crate) fn game(&self) -> PeerId {
         lock(&self.shared.terms).as_ref().expect("it has enrolled").game
     }
 
     /// Every channel of the game. Later ones are added.
-    pub fn channels(&self) -> Channels {
+    pub(crate) fn channels(&self) -> Channels {
         self.shared.channels.clone()
     }
 
     /// The latest ticket.
-    pub fn ticket(&self) -> Option<Ticket> {
+    pub(crate) fn ticket(&self) -> Option<Ticket> {
         lock(&self.shared.terms).as_ref()?.ticket.parse().ok()
     }
 
     /// Takes the seeder off the list. Fails if it was the service that stopped it.
-    pub fn finish(self) -> Result<(), Error> {
+    pub(crate) fn finish(self) -> Result<(), Error> {
         self.shared.join.controls.stop();
         if let Some(refusal) = lock(&self.shared.refusal).take() {
             return Err(refusal);

@@ -1,10 +1,11 @@
 //! What `patchswarm serve` adds to an origin or a seeder. It parses no arguments and prints nothing.
 //!
-//! No launcher links this crate. A player's side is [`patchswarm_runtime::service`]. docs/serve.md is the manual, and
-//! docs/protocol/service.md has the requests.
+//! No launcher links this crate. A player's side is [`patchswarm_runtime::service`]. docs/guide/servers.md is the manual, and
+//! docs/reference.md has the requests.
 //!
 //! | module | its job |
 //! | --- | --- |
+//! | `serving` | runs all this beside an origin or a seeder |
 //! | `game` | reads the ledger, for the channels to follow |
 //! | `host` | starts and ends the service |
 //! | `http` | connections, TLS and their limits |
@@ -32,6 +33,7 @@ mod operator;
 mod records;
 mod refusal;
 mod service;
+mod serving;
 mod tally;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -41,11 +43,10 @@ use std::time::{Duration, Instant};
 use patchswarm_runtime::Controls;
 
 pub use crate::error::Error;
-pub use crate::host::{Config, Host};
 pub use crate::http::Certificate;
-pub use crate::join::{Enrolment, Join};
 pub use crate::messages::parse_region;
 pub use crate::operator::Operator;
+pub use crate::serving::{Event, Hosting, Seeding, Serving};
 
 /// How soon a thread notices a stop.
 const TICK: Duration = Duration::from_millis(100);

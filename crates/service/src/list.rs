@@ -92,7 +92,7 @@ impl Lists {
                     let (store, known) =
                         (self.store.as_ref().expect("it has been read"), self.seen.get(channel));
                     store
-                        .swap(&file_of(channel), known.map(|it| &it.0), &list.to_bytes())
+                        .swap(&file_of(channel), known.map(|it| &it.0), list.to_bytes())
                         .map_err(|it| it.to_string())?;
                 }
             }

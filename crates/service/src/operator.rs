@@ -1,4 +1,4 @@
-//! An operator's side. Each call returns the service's JSON, which docs/protocol/service.md describes.
+//! An operator's side. Each call returns the service's JSON, which docs/reference.md describes.
 
 use std::path::Path;
 use std::time::Duration;

@@ -2,7 +2,7 @@
 
 use hyper::StatusCode;
 
-/// docs/protocol/service.md lists the names, on which launchers may rely.
+/// docs/reference.md lists the names, on which launchers may rely.
 #[derive(Debug, PartialEq)]
 pub(crate) struct Refusal {
     pub(crate) status: StatusCode,

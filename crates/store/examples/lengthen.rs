@@ -26,7 +26,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         ledger = draft.sign(&key, ledger.signed_ms())?;
     }
     store
-        .swap(Store::LEDGER, Some(&stored.version), &ledger.to_bytes())?
+        .swap(Store::LEDGER, Some(&stored.version), ledger.to_shared())?
         .ok_or("the ledger has changed")?;
     Ok(())
 }

@@ -3,6 +3,7 @@
 use std::error::Error as _;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{HttpError, HttpErrorKind};
@@ -15,7 +16,7 @@ use object_store::{
 use patchswarm_runtime::files;
 
 use crate::credentials::{Access, Credentials, variable};
-use crate::{Backend, End, Error, FILE_LEN_MAX, Polled, Stored, Version};
+use crate::{Backend, END_LEN, Error, FILE_LEN_MAX, Polled, Stored, Version};
 
 /// For the ledger and its copies, so that a store that hangs is soon reported.
 const SMALL_REQUEST_MAX: Duration = Duration::from_secs(20);
@@ -70,8 +71,7 @@ impl Bucket {
 
     fn get(&self, client: &AmazonS3, name: &str, known: Option<&Version>) -> Result<Polled, Error> {
         let path = self.path(name)?;
-        let options =
-            GetOptions { if_none_match: known.map(|it| it.0.clone()), ..GetOptions::default() };
+        let options = GetOptions { if_none_match: known.map(tag_of), ..GetOptions::default() };
         let found = match self.runtime.block_on(client.get_opts(&path, options)) {
             Err(object_store::Error::NotModified { .. }) => return Ok(Polled::Unchanged),
             found => self.if_present(&path, found)?,
@@ -81,9 +81,9 @@ impl Bucket {
             return Err(Error::TooLong(self.url(&path)));
         }
         // With no tag every swap is refused, which `init` finds.
-        let version = Version(found.meta.e_tag.clone().unwrap_or_default());
+        let version = version_of(found.meta.e_tag.clone());
         let bytes = self.runtime.block_on(found.bytes()).map_err(|it| self.explain(&path, &it))?;
-        Ok(Polled::Changed(Stored { bytes: bytes.into(), version }))
+        Ok(Polled::Changed(Stored { bytes, version }))
     }
 
     /// A missing bucket gets the same status as a missing file.
@@ -137,7 +137,7 @@ impl Backend for Bucket {
 
     fn read_large(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
         Ok(match self.get(&self.large, name, None)? {
-            Polled::Changed(stored) => Some(stored.bytes),
+            Polled::Changed(stored) => Some(stored.bytes.into()),
             Polled::Unchanged | Polled::Missing => None,
         })
     }
@@ -148,20 +148,22 @@ impl Backend for Bucket {
         Ok(self.if_present(&path, found)?.map(|it| it.size))
     }
 
-    fn read_end(&self, name: &str, len: usize) -> Result<Option<End>, Error> {
+    fn recognise(&self, name: &str, expected: &Bytes) -> Result<Option<Version>, Error> {
         let path = self.path(name)?;
         let options =
-            GetOptions { range: Some(GetRange::Suffix(len as u64)), ..GetOptions::default() };
+            GetOptions { range: Some(GetRange::Suffix(END_LEN as u64)), ..GetOptions::default() };
         let read = async {
             let found = self.small.get_opts(&path, options).await?;
-            let (file_len, version) =
-                (found.meta.size, Version(found.meta.e_tag.clone().unwrap_or_default()));
-            Ok(End { bytes: found.bytes().await?.into(), file_len, version })
+            let (len, version) = (found.meta.size, version_of(found.meta.e_tag.clone()));
+            let end = found.bytes().await?;
+            let is_it =
+                len == expected.len() as u64 && end.len() == END_LEN && expected.ends_with(&end);
+            Ok(is_it.then_some(version))
         };
         match self.if_present(&path, self.runtime.block_on(read)) {
             // Servers answer in odd ways for an empty file. A real fault shows when the file is read whole.
             Err(Error::Refused { .. } | Error::Down { .. }) => Ok(None),
-            read => read,
+            read => read.map(Option::flatten),
         }
     }
 
@@ -169,23 +171,23 @@ impl Backend for Bucket {
         &self,
         name: &str,
         expected: Option<&Version>,
-        bytes: &[u8],
+        bytes: Bytes,
     ) -> Result<Option<Version>, Error> {
         use object_store::Error::{AlreadyExists, Precondition};
 
         let path = self.path(name)?;
         let mode = expected.map_or(PutMode::Create, |version| {
-            PutMode::Update(UpdateVersion { e_tag: Some(version.0.clone()), version: None })
+            PutMode::Update(UpdateVersion { e_tag: Some(tag_of(version)), version: None })
         });
         let mut repeats = 0..SWAP_REPEATS_MAX;
         loop {
             let options = put_options(mode.clone(), CHANGING);
             return match self.runtime.block_on(self.small.put_opts(
                 &path,
-                bytes.to_vec().into(),
+                bytes.clone().into(),
                 options,
             )) {
-                Ok(put) => Ok(Some(Version(put.e_tag.unwrap_or_default()))),
+                Ok(put) => Ok(Some(version_of(put.e_tag))),
                 Err(AlreadyExists { .. } | Precondition { .. }) => Ok(None),
                 Err(error) if was_cut_off(&error) && repeats.next().is_some() => continue,
                 Err(error) => Err(self.explain(&path, &error)),
@@ -225,6 +227,14 @@ impl Backend for Bucket {
         };
         Ok(found.iter().filter_map(named).collect())
     }
+}
+
+fn version_of(tag: Option<String>) -> Version {
+    Version(tag.unwrap_or_default().into())
+}
+
+fn tag_of(version: &Version) -> String {
+    String::from_utf8_lossy(&version.0).into()
 }
 
 impl std::fmt::Debug for Bucket {

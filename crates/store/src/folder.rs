@@ -1,15 +1,14 @@
 //! A store that is a folder. A swap is a comparison and a rename under one lock.
 
 use std::fs::{self, File};
-use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use patchswarm_runtime::Code;
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
-use patchswarm_trust::Digest;
 
-use crate::{Backend, End, Error, FILE_LEN_MAX, Polled, Stored, Version};
+use crate::{Backend, Error, FILE_LEN_MAX, Polled, Stored, Version};
 
 /// A file, since a network file system may lock a folder on one machine only.
 const LOCK: &str = ".lock";
@@ -37,6 +36,18 @@ impl Folder {
 
     fn path(&self, name: &str) -> PathBuf {
         name.split('/').fold(self.root.clone(), |path, part| path.join(part))
+    }
+
+    fn open_file(&self, name: &str) -> Result<Option<File>, Error> {
+        let path = self.path(name);
+        let opened = files::if_present(files::patiently(|| File::open(&path)));
+        let Some(file) = opened.to("read", &path)? else {
+            return self.ensure_mounted().map(|()| None);
+        };
+        match file.metadata().to("read", &path)?.len() > FILE_LEN_MAX {
+            true => Err(Error::TooLong(path.display().to_string())),
+            false => Ok(Some(file)),
+        }
     }
 
     fn lock(&self) -> Result<Lock, Error> {
@@ -70,25 +81,18 @@ impl Folder {
 
 impl Backend for Folder {
     fn read_if_changed(&self, name: &str, known: Option<&Version>) -> Result<Polled, Error> {
-        let Some(bytes) = self.read_large(name)? else { return Ok(Polled::Missing) };
-        let version = version_of(&bytes);
-        Ok(match known == Some(&version) {
-            true => Polled::Unchanged,
-            false => Polled::Changed(Stored { bytes, version }),
-        })
+        if let Some(known) = known
+            && self.recognise(name, &known.0)?.is_some()
+        {
+            return Ok(Polled::Unchanged);
+        }
+        let stored = |bytes: Bytes| Stored { version: Version(bytes.clone()), bytes };
+        Ok(self.read_large(name)?.map_or(Polled::Missing, |it| Polled::Changed(stored(it.into()))))
     }
 
     fn read_large(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
-        let (path, mut bytes) = (self.path(name), Vec::new());
-        let opened = files::if_present(files::patiently(|| File::open(&path)));
-        let Some(file) = opened.to("read", &path)? else {
-            return self.ensure_mounted().map(|()| None);
-        };
-        if file.metadata().to("read", &path)?.len() > FILE_LEN_MAX {
-            return Err(Error::TooLong(path.display().to_string()));
-        }
-        file.take(FILE_LEN_MAX).read_to_end(&mut bytes).to("read", &path)?;
-        Ok(Some(bytes))
+        let read = |file| files::read_at_most(file, FILE_LEN_MAX).to("read", &self.path(name));
+        Ok(self.open_file(name)?.map(read).transpose()?)
     }
 
     fn len_of(&self, name: &str) -> Result<Option<u64>, Error> {
@@ -96,26 +100,25 @@ impl Backend for Folder {
         Ok(files::if_present(path.metadata()).to("read", &path)?.map(|it| it.len()))
     }
 
-    fn read_end(&self, name: &str, len: usize) -> Result<Option<End>, Error> {
-        Ok(self.read_large(name)?.map(|whole| End {
-            bytes: whole[whole.len().saturating_sub(len)..].to_vec(),
-            file_len: whole.len() as u64,
-            version: version_of(&whole),
-        }))
+    fn recognise(&self, name: &str, expected: &Bytes) -> Result<Option<Version>, Error> {
+        let Some(file) = self.open_file(name)? else { return Ok(None) };
+        let is_it = files::holds(file, expected).to("read", &self.path(name))?;
+        Ok(is_it.then(|| Version(expected.clone())))
     }
 
     fn swap(
         &self,
         name: &str,
         expected: Option<&Version>,
-        bytes: &[u8],
+        bytes: Bytes,
     ) -> Result<Option<Version>, Error> {
         self.ensure_mounted()?;
         let _lock = self.lock()?;
-        if self.read_large(name)?.as_deref().map(version_of).as_ref() != expected {
-            return Ok(None);
-        }
-        self.write(name, bytes).map(|()| Some(version_of(bytes)))
+        let is_as_expected = match expected {
+            Some(expected) => self.recognise(name, &expected.0)?.is_some(),
+            None => self.open_file(name)?.is_none(),
+        };
+        is_as_expected.then(|| self.write(name, &bytes).map(|()| Version(bytes))).transpose()
     }
 
     fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error> {
@@ -158,10 +161,6 @@ impl Backend for Folder {
         }
         Ok(found)
     }
-}
-
-fn version_of(bytes: &[u8]) -> Version {
-    Version(Digest::of(bytes).to_string())
 }
 
 /// Makes a folder and its missing parents, which a web server may enter whatever the umask.

@@ -3,7 +3,7 @@
 //! A store holds two kinds of file. Objects and manifests never change, and are [put](Store::put) once.
 //! The ledger and its copies change only by [compare-and-swap](Store::swap). Every call blocks.
 //!
-//! The launchers' library must not depend on this crate, which brings an S3 client. docs/store.md is
+//! The launchers' library must not depend on this crate, which brings an S3 client. docs/guide/shipping.md is
 //! the manual.
 
 mod address;
@@ -18,6 +18,7 @@ mod settings;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use address::{Address, AddressError, parse_direct_url, parse_public_url};
+use bytes::Bytes;
 pub use error::Error;
 pub use note::Noted;
 use serde::Serialize;
@@ -25,6 +26,9 @@ pub use settings::{LoginSettings, S3Settings, ServiceSettings, Settings, kbit_of
 
 /// No file in a store is longer: the limit of a manifest, which is above those of an object and a ledger.
 const FILE_LEN_MAX: u64 = 65 << 20;
+
+/// How much of a file's end [`Store::recognise`] reads from a bucket. It holds a ledger's signature and renewal.
+const END_LEN: usize = 256;
 
 /// An open store. A file's name is its path from the store's top, with `/` between the parts.
 #[derive(Debug)]
@@ -35,27 +39,16 @@ pub struct Store {
     written_bytes: AtomicU64,
 }
 
-/// Identifies one content of a file: a bucket's `ETag`, or a hash.
+/// Identifies one content of a file: a bucket's `ETag` or, in a folder, the content itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Version(String);
+pub struct Version(Bytes);
 
 /// A file as it was read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stored {
     /// The whole content.
-    pub bytes: Vec<u8>,
+    pub bytes: Bytes,
     /// What [`Store::swap`] compares.
-    pub version: Version,
-}
-
-/// The end of a file.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct End {
-    /// The last bytes.
-    pub bytes: Vec<u8>,
-    /// The length of the whole file.
-    pub file_len: u64,
-    /// The version of the whole file.
     pub version: Version,
 }
 
@@ -84,12 +77,12 @@ trait Backend: std::fmt::Debug + Send + Sync {
     fn read_if_changed(&self, name: &str, known: Option<&Version>) -> Result<Polled, Error>;
     fn read_large(&self, name: &str) -> Result<Option<Vec<u8>>, Error>;
     fn len_of(&self, name: &str) -> Result<Option<u64>, Error>;
-    fn read_end(&self, name: &str, len: usize) -> Result<Option<End>, Error>;
+    fn recognise(&self, name: &str, expected: &Bytes) -> Result<Option<Version>, Error>;
     fn swap(
         &self,
         name: &str,
         expected: Option<&Version>,
-        bytes: &[u8],
+        bytes: Bytes,
     ) -> Result<Option<Version>, Error>;
     fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error>;
     fn delete(&self, name: &str) -> Result<(), Error>;
@@ -157,11 +150,11 @@ impl Store {
         Ok(polled)
     }
 
-    /// Reads up to `len` bytes from the end of a file. `None` if there is no such file, or it has no end to give.
-    pub fn read_end(&self, name: &str, len: usize) -> Result<Option<End>, Error> {
-        let end = self.backend.read_end(checked(name)?, len)?;
-        end.iter().for_each(|it| count(&self.read_bytes, &it.bytes));
-        Ok(end)
+    /// The file's version, if it has the `expected` content. A bucket sends only the file's length and its last bytes,
+    /// so those must tell this content from any other, as a signature does. `None` proves nothing.
+    pub fn recognise(&self, name: &str, expected: &Bytes) -> Result<Option<Version>, Error> {
+        count(&self.read_bytes, &expected[..END_LEN.min(expected.len())]);
+        self.backend.recognise(checked(name)?, expected)
     }
 
     /// A file's length in bytes, or `None` if there is no such file.
@@ -178,9 +171,10 @@ impl Store {
         &self,
         name: &str,
         expected: Option<&Version>,
-        bytes: &[u8],
+        bytes: impl Into<Bytes>,
     ) -> Result<Option<Version>, Error> {
-        count(&self.written_bytes, bytes);
+        let bytes = bytes.into();
+        count(&self.written_bytes, &bytes);
         self.backend.swap(checked(name)?, expected, bytes)
     }
 

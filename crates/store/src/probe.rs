@@ -86,7 +86,7 @@ impl<'a> Probe<'a> {
     }
 
     fn swap(&self, expected: Option<&Version>, text: &str) -> Result<bool, Error> {
-        Ok(self.store.swap(&self.name, expected, text.as_bytes())?.is_some())
+        Ok(self.store.swap(&self.name, expected, text.to_owned())?.is_some())
     }
 
     /// Counts the winners.

@@ -38,6 +38,12 @@ pub struct Settings {
     /// Whether origins hand out tickets to anyone.
     #[serde(default)]
     pub open: bool,
+    // Gains a launch that outlasts the login and the ticket service. Off because the studio's own launcher then installs
+    // the game for anyone, at the CDN's price. Turn it on unless the download is what players pay for. See
+    // journal/one-way-in.md.
+    /// Whether an update that has no ticket may use the CDN.
+    #[serde(default)]
+    pub cdn_without_ticket: bool,
     /// Patterns that every push leaves out.
     #[serde(default)]
     pub exclude: Vec<String>,
@@ -127,6 +133,7 @@ impl Settings {
         set("url", Some(self.url.clone().into()));
         set("direct", self.direct.clone().map(Into::into));
         set("open", Some(self.open.into()));
+        set("cdn_without_ticket", Some(self.cdn_without_ticket.into()));
         set("exclude", Some(self.exclude.clone().into()));
         set("valid", self.valid.map(|it| humantime::format_duration(it).to_string().into()));
         set("time_servers", Some(self.time_servers.clone().into()));

@@ -20,7 +20,7 @@ fn racing_writers_lose_no_change() {
     let append = |store: &Store, byte: u8| loop {
         let found = store.read_versioned("ledger").unwrap();
         let bytes = [found.as_ref().map_or(&[][..], |it| &it.bytes), &[byte]].concat();
-        if store.swap("ledger", found.as_ref().map(|it| &it.version), &bytes).unwrap().is_some() {
+        if store.swap("ledger", found.as_ref().map(|it| &it.version), bytes).unwrap().is_some() {
             break;
         }
     };
@@ -40,11 +40,11 @@ fn a_poll_tells_a_change_from_none_and_from_a_store_that_has_gone() {
     let folder = TempDir::new().unwrap();
     let store = open(&folder);
     assert_eq!(store.read_if_changed("ledger", None).unwrap(), Polled::Missing);
-    let first = store.swap("ledger", None, b"1").unwrap().unwrap();
+    let first = store.swap("ledger", None, "1").unwrap().unwrap();
     assert_eq!(store.read_if_changed("ledger", Some(&first)).unwrap(), Polled::Unchanged);
-    assert!(store.swap("ledger", Some(&first), b"2").unwrap().is_some());
+    assert!(store.swap("ledger", Some(&first), "2").unwrap().is_some());
     let polled = store.read_if_changed("ledger", Some(&first)).unwrap();
-    assert!(matches!(polled, Polled::Changed(stored) if stored.bytes == b"2"));
+    assert!(matches!(polled, Polled::Changed(stored) if stored.bytes == "2"));
 
     std::fs::remove_dir_all(folder.path().join("www")).unwrap();
     assert!(matches!(store.read_if_changed("ledger", None), Err(Error::NoFolder(_))));

@@ -121,7 +121,7 @@ pub(crate) fn older_releases(draft: &Draft, state: &ChannelState) -> impl Iterat
 
 /// What a release is called in messages.
 pub(crate) fn version_of(draft: &Draft, patch: PatchId) -> String {
-    draft.release(patch).map_or_else(|| format!("{patch:.16}"), |it| it.version.clone())
+    draft.release(patch).map_or_else(|| format!("{patch:.16}"), |it| it.version.into())
 }
 
 /// Fails if the release is withdrawn.

@@ -279,8 +279,7 @@ fn named(name: &str, states: &[ChannelState], known: &Draft) -> Result<PatchId, 
     match Vec::from_iter(listed.iter().filter(may_be_it))[..] {
         [only] if known.release(*only).is_some() => Ok(*only),
         _ => {
-            let label =
-                |it: &PatchId| label_of(*it, known.release(*it).map(|it| it.version.as_str()));
+            let label = |it: &PatchId| label_of(*it, known.release(*it).map(|it| it.version));
             let choice = Vec::from_iter(listed.iter().map(label)).join(", ");
             Err(Error::NoSuchRelease { name: name.into(), choice })
         }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::domain::{Derive, Kind, Message};
 use crate::manifest::Subject;
-use crate::{Date, Digest, Identity, Manifest, PatchId, PeerId, Signature, VerifyError};
+use crate::{Date, Digest, Identity, Manifest, PeerId, Signature, VerifyError};
 
 /// Four blocks to a signature save three quarters of its cost. Each further level would save half
 /// as much again, and add 0.2% to the smallest blocks.
@@ -33,11 +33,7 @@ pub struct BatchSignature {
 
 /// The signatures that were verified last, so that the rest of a batch costs only hashes.
 #[derive(Default)]
-pub struct VerifiedBatches(Mutex<VecDeque<Verified>>);
-
-/// The signature's own bytes belong here. A bad block that got in with a false signature on a known
-/// root could not be proved bad.
-type Verified = (Digest, Signature, PeerId, PatchId, Option<Date>);
+pub struct VerifiedBatches(Mutex<VecDeque<Digest>>);
 
 /// What is signed for one block.
 #[derive(Clone, Copy)]
@@ -76,7 +72,7 @@ impl BatchSignature {
             return Err(VerifyError::Signature);
         }
         let root = self.path.iter().copied().fold(leaf.0, join);
-        let batch = (root, self.of_root, *signer, manifest.swarm(), self.date);
+        let batch = self.fingerprint(manifest, signer, root);
         let known = || known.0.lock().unwrap_or_else(PoisonError::into_inner);
         if !known().contains(&batch) {
             signer.verify(&message(manifest, root, self.date), &self.of_root)?;
@@ -85,6 +81,21 @@ impl BatchSignature {
             known.push_front(batch);
         }
         Ok(())
+    }
+
+    /// The signature's own bytes belong in it. A bad block that got in with a false signature on a known
+    /// root could not be proved bad.
+    fn fingerprint(&self, manifest: &Manifest, signer: &PeerId, root: Digest) -> Digest {
+        let mut hasher = blake3::Hasher::new();
+        hasher
+            .update(&root.0)
+            .update(&self.of_root.0)
+            .update(&signer.0)
+            .update(&manifest.swarm().0);
+        if let Some(date) = self.date {
+            hasher.update(&date.0.to_le_bytes());
+        }
+        Digest(hasher.finalize().into())
     }
 }
 

@@ -131,6 +131,7 @@ impl Block {
 
 impl SignedHeader {
     /// Who gave their word.
+    #[inline]
     pub fn signer(&self) -> PeerId {
         self.signer
     }
@@ -141,16 +142,19 @@ impl SignedHeader {
     }
 
     /// See [`with_ticket`](Self::with_ticket). It has not been verified here.
+    #[inline]
     pub fn ticket(&self) -> Option<&Ticket> {
         self.ticket.as_deref()
     }
 
     /// The generation that the payload is said to mix.
+    #[inline]
     pub fn generation(&self) -> u32 {
         self.generation
     }
 
     /// The weights that the payload is said to have.
+    #[inline]
     pub fn coefficients(&self) -> &Coefficients {
         &self.coefficients
     }

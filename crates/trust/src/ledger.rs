@@ -18,17 +18,20 @@ mod history;
 mod keeper;
 mod keys;
 mod memory;
+mod reader;
+mod releases;
 mod signed;
 mod table;
 
 pub use self::channel_file::{ChannelFile, Followed, Hint};
 pub use self::draft::{Copies, Draft};
-pub use self::entries::{ChannelState, Cohort, Imported, OpenPush, ReleaseEntry, Servers, WayBack};
+pub use self::entries::{ChannelState, Cohort, Imported, OpenPush, Servers};
 pub use self::error::{LISTED_MAX, LedgerError};
 pub use self::history::ChangeId;
 pub use self::keeper::{Keeper, NoReceipt};
-pub use self::keys::{Amnesty, GrantedKey, KeyRole, Keys, NamedStore, RosterOrigin};
+pub use self::keys::{Access, Amnesty, GrantedKey, KeyRole, Keys, NamedStore, RosterOrigin};
 pub use self::memory::Memory;
+pub use self::releases::{KeptRelease, ReleaseEntry, WayBack};
 pub use self::signed::{Ledger, LedgerHead, LedgerId, Relation};
 
 #[cfg(test)]

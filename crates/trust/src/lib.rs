@@ -12,7 +12,7 @@
 //! | [`TripwireRelease`] | [`Tripwire`] | an origin disclosed this, to fail blocks by |
 //! | [`Proof`] | [`Conviction`] | this uploader vouched for a wrong payload |
 //!
-//! `docs/formats.md` gives the exact bytes.
+//! `docs/spec/formats.md` gives the exact bytes.
 
 mod audit;
 mod batch;
@@ -77,10 +77,10 @@ pub use identity::Identity;
 pub use ids::{Digest, GameId, PatchId, PeerId, Signature};
 pub use layout::{Layout, LayoutError};
 pub use ledger::{
-    Amnesty, ChangeId, ChannelFile, ChannelState, Cohort, Copies, Draft, Followed, GrantedKey,
-    Hint, Imported, Keeper, KeyRole, Keys, LISTED_MAX, Ledger, LedgerError, LedgerHead, LedgerId,
-    Memory, NamedStore, NoReceipt, OpenPush, Relation, ReleaseEntry, RosterOrigin, Servers,
-    WayBack,
+    Access, Amnesty, ChangeId, ChannelFile, ChannelState, Cohort, Copies, Draft, Followed,
+    GrantedKey, Hint, Imported, Keeper, KeptRelease, KeyRole, Keys, LISTED_MAX, Ledger,
+    LedgerError, LedgerHead, LedgerId, Memory, NamedStore, NoReceipt, OpenPush, Relation,
+    ReleaseEntry, RosterOrigin, Servers, WayBack,
 };
 pub use listing::{ENTRIES_MAX, Entry, EntryKind, Listing, ListingError, folded};
 pub use log::{LOG_PAGE_LEN, LogId, LogPages, LogPart};

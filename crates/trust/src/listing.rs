@@ -6,7 +6,7 @@
 mod names;
 
 use std::cmp::Ordering;
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 
 pub use names::folded;
 use serde::{Deserialize, Serialize};
@@ -74,27 +74,42 @@ impl Listing {
 
     /// Every rule that these entries break, so that a publisher can mend them all at once.
     pub fn objections(entries: &[Entry]) -> impl Iterator<Item = ListingError> {
-        let paths_len: usize = entries.iter().map(|entry| entry.path.len()).sum();
-        let is_too_long = entries.len() > ENTRIES_MAX || paths_len > PATHS_LEN_MAX;
-        let (mut folders, mut taken) = (BTreeSet::new(), BTreeSet::new());
-        let of_paths = entries.iter().enumerate().filter_map(move |(index, entry)| {
-            let reason = if let Some(reason) = names::objection(&entry.path) {
+        Self::objections_to(entries.iter().map(|it| (&*it.path, it.kind == EntryKind::Folder)))
+    }
+
+    /// The same for paths, each with whether it is a folder's.
+    pub fn objections_to<'p>(
+        paths: impl ExactSizeIterator<Item = (&'p str, bool)> + Clone,
+    ) -> impl Iterator<Item = ListingError> {
+        let too_long = Self::check_len(paths.clone().map(|(path, _)| path)).err();
+        let (mut folders, mut taken, mut last) =
+            (HashSet::new(), HashSet::with_capacity(paths.len()), None);
+        let of_paths = paths.filter_map(move |(path, is_folder)| {
+            let reason = if let Some(reason) = names::objection(path) {
                 Some(reason)
-            } else if entry.parent().is_some_and(|parent| !folders.contains(parent)) {
+            } else if path.rsplit_once('/').is_some_and(|(parent, _)| !folders.contains(parent)) {
                 Some("is not in a listed folder")
-            } else if !taken.insert(folded(&entry.path)) {
+            } else if !taken.insert(names::Folded(path)) {
                 Some("is the same as another on Windows or macOS")
-            } else if index > 0 && entries[index - 1].order(entry).is_ge() {
+            } else if last >= Some(path) {
                 Some("is listed out of order")
             } else {
                 None
             };
-            if entry.kind == EntryKind::Folder {
-                folders.insert(entry.path.as_str());
-            }
-            reason.map(|reason| ListingError::Path { path: entry.path.clone(), reason })
+            folders.extend(is_folder.then_some(path));
+            last = Some(path);
+            reason.map(|reason| ListingError::Path { path: path.into(), reason })
         });
-        is_too_long.then_some(ListingError::TooLong).into_iter().chain(of_paths)
+        too_long.into_iter().chain(of_paths)
+    }
+
+    /// Fails if these are more than one listing may have.
+    pub fn check_len<'p>(
+        paths: impl ExactSizeIterator<Item = &'p str>,
+    ) -> Result<(), ListingError> {
+        let fits =
+            paths.len() <= ENTRIES_MAX && paths.map(str::len).sum::<usize>() <= PATHS_LEN_MAX;
+        if fits { Ok(()) } else { Err(ListingError::TooLong) }
     }
 
     /// Each folder comes before what it holds.

@@ -1,4 +1,4 @@
-//! Spells out `docs/formats.md` byte by byte, without the crate's own helpers. A failure here means
+//! Spells out `docs/spec/formats.md` byte by byte, without the crate's own helpers. A failure here means
 //! that a format has changed, so the document and the manifest's version must change with it.
 
 use std::sync::Arc;
@@ -348,7 +348,7 @@ fn ledger() -> Ledger {
             address: "s".into(),
             url,
             direct,
-            is_open: true,
+            access: patchswarm_trust::Access::Open,
             services: vec!["v".into()],
         }),
         amnesties: [Amnesty { from_ms: 6, until_ms: 7 }].into(),

@@ -43,6 +43,11 @@ pub enum Error {
     #[error(transparent)]
     Manifest(#[from] ManifestError),
 
+    /// For the caller's own failure, within [`Updater::open`](crate::Updater::open).
+    #[error("{message}")]
+    Caller { code: Code, message: String },
+    #[error("{0:?} is no channel's name; give one such as beta, or a channel's whole URL")]
+    ChannelName(String),
     #[error("this manifest is of a plain patch, not of a release; fetch it with `patchswarm get`")]
     NotARelease,
     #[error("version {0} is sealed; try again once its publisher has unlocked it")]
@@ -133,6 +138,11 @@ pub enum Error {
          parts came; update again once the game is closed"
     )]
     SupersededInPlay(String),
+    #[error(
+        "version {0} has been installed and can be played, but the channel has gone on to a release that \
+         is unconfirmed or still encrypted; any download of that is kept; update again later"
+    )]
+    SuccessorUnconfirmed(String),
 
     #[error("another patchswarm is updating {0}; wait for it, or stop it")]
     InstallInUse(PathBuf),
@@ -203,6 +213,8 @@ pub enum Error {
     NoInodes { install: PathBuf, needed: u64, free: u64 },
     #[error("stopped before the update was done; run the same command again to resume")]
     Stopped,
+    #[error("cancelled before the update was done, and deleted the unfinished download as asked")]
+    Cancelled,
     #[error(
         "cancelled while the game is half updated, so the download is kept; run the same command \
          again to make the game playable"
@@ -220,7 +232,7 @@ impl Error {
     pub fn code(&self) -> Code {
         match self {
             Self::Runtime(error) => error.code(),
-            Self::BaseUnread { code, .. } => *code,
+            Self::BaseUnread { code, .. } | Self::Caller { code, .. } => *code,
             Self::BuildChanged(_)
             | Self::ReadOnly(_)
             | Self::Unreadable(_)
@@ -229,6 +241,7 @@ impl Error {
             | Self::FromARelease(_)
             | Self::UnfitBase(_)
             | Self::NoSuchPart { .. }
+            | Self::ChannelName(_)
             | Self::Pattern { .. } => Code::Usage,
             Self::Unreleasable { .. } | Self::TooManyDeltas | Self::Manifest(_) => Code::Usage,
             Self::NotARelease
@@ -246,7 +259,9 @@ impl Error {
             | Self::OtherChannel { .. }
             | Self::Older { .. } => Code::Manifest,
             Self::ChannelExpired | Self::Superseded(_) | Self::Sealed(_) => Code::Unconfirmed,
-            Self::PartsUnconfirmed(_) | Self::SupersededInPlay(_) => Code::PartsUnconfirmed,
+            Self::PartsUnconfirmed(_)
+            | Self::SupersededInPlay(_)
+            | Self::SuccessorUnconfirmed(_) => Code::PartsUnconfirmed,
             Self::InTheWay(_)
             | Self::BehindLink { .. }
             | Self::HalfUpdated(_)
@@ -260,7 +275,9 @@ impl Error {
             | Self::NoLinks(_) => Code::Conflict,
             Self::InstallInUse(_) | Self::FileInUse { .. } => Code::InUse,
             Self::NoSpace { .. } | Self::NoInodes { .. } => Code::NoSpace,
-            Self::Stopped | Self::CancelledMidway | Self::CancelledButKept => Code::Stopped,
+            Self::Stopped | Self::Cancelled | Self::CancelledMidway | Self::CancelledButKept => {
+                Code::Stopped
+            }
         }
     }
 

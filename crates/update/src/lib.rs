@@ -1,52 +1,48 @@
 //! Makes releases of a game, and brings an installed game to one, downloading only what changed.
 //!
 //! ```no_run
-//! use patchswarm_update::{Options, Report, Updater, load_manifest};
+//! use std::time::Duration;
+//! use patchswarm_update::{Event, Game, GameOptions, Login, PeerId, Tokens};
 //!
-//! # const STUDIO_KEY: &str = "";
+//! # const GAME_ID: &str = "";
+//! # fn players_token() -> Result<String, String> { todo!() }
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
-//! let publisher = Some(STUDIO_KEY.parse()?);
-//! let url = "https://example.com/live.channel";
-//! let manifest = load_manifest(url.as_ref(), publisher, "game".as_ref())?;
-//! let mut options = Options::new(manifest, "game".into());
-//! options.peer.publisher = publisher;
-//! options.peer.location = Some(url.into());
-//!
-//! let mut updater = Updater::start(options)?;
-//! while let Some(report) = updater.next_report() {
-//!     match report {
-//!         Report::Phase { phase, done_bytes, total_bytes } => {
-//!             println!("{phase:?}: {done_bytes} of {total_bytes} bytes");
-//!         }
-//!         Report::Saved { version, .. } => println!("{version} is ready to play"),
+//! let pin: PeerId = GAME_ID.parse()?;
+//! let options = GameOptions::new("https://example.com/live.channel", pin, "game");
+//! let game = Game::open(GameOptions { tokens: Tokens::From(Login::new(players_token)), ..options })?;
+//! game.update();
+//! while let Some(event) = game.next_event(Duration::MAX) {
+//!     match event {
+//!         Event::State(it) => println!("{:?}: {:.0}%", it.state, it.fraction * 100.0),
+//!         Event::Ended { result, .. } => return Ok(result?),
 //!         _ => {}
 //!     }
 //! }
-//! updater.wait()?;
 //! # Ok(())
 //! # }
 //! ```
 //!
 //! | to | use |
 //! | --- | --- |
-//! | make a release | [`Recipe::make`] |
-//! | install, update or repair, and resume after any interruption | [`Updater::start`] |
-//! | pause, limit the rates, stop uploading, cancel | [`Updater::controls`] |
+//! | write a launcher: update, pause, change channel, share | [`Game`] |
+//! | run one update and end, as the command does | [`Updater::open`], with a [`Gauge`] for its progress |
 //! | learn at once which version a folder holds, and whether it may be started | [`installed`] |
-//! | learn what an update would take | [`status()`] |
-//! | download it while the game runs | [`Options::fetch_only`] |
+//! | learn what an update would take | [`Game::check`], or [`Target::status`] |
 //! | install only some platforms, languages or packs | [`Options::parts`] |
-//! | let players fetch a release before they can read it | [`Recipe::seal`] |
 //! | hash an install without changing it | [`verify`] |
+//! | make a release | [`Recipe::make`] |
+//! | let players fetch a release before they can read it | [`Recipe::seal`] |
 //!
 //! This layer sits above the swarm, which sees a release as one plain patch of which each player
-//! wants some generations. `docs/updates.md` is the guide.
+//! wants some generations. `docs/guide/installs.md` is the guide.
 
 mod error;
 pub mod format;
+mod game;
 mod heartbeat;
 mod install;
 mod location;
+mod locking;
 mod make;
 mod mistake;
 mod origins;
@@ -54,8 +50,10 @@ mod parts;
 mod patterns;
 mod platform;
 mod preload;
+mod progress;
 mod release;
 mod session;
+mod sharing;
 mod status;
 mod swarm;
 mod switching;
@@ -63,13 +61,19 @@ mod updater;
 mod waits;
 
 pub use error::Error;
+pub use game::{CallId, Event, Game, GameOptions, Tokens};
 pub use install::{Condition, Fault, Installed, Phase, Problem, Report, installed, verify};
 pub use location::{
     load_manifest, load_manifest_for_status, load_manifest_to_verify, load_manifest_unless_stopped,
 };
+pub use locking::{cancel, cancel_run};
 pub use make::{Base, ObjectSource, Recipe, Watcher, name_of};
 pub use mistake::Mistake;
 pub use parts::Parts;
+pub use patchswarm_runtime::service::Login;
+pub use patchswarm_runtime::{Code, Controls, PeerId, Trust};
+pub use progress::{Activity, Gauge, State};
 pub use release::{Release, product_of};
+pub use sharing::Sharing;
 pub use status::{Named, PartStatus, Status, status};
-pub use updater::{Options, Updater, cancel, cancel_run, finish_after};
+pub use updater::{Options, Target, Updater, finish_after};

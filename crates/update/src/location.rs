@@ -4,9 +4,10 @@ use std::path::Path;
 
 use patchswarm_runtime::{self as runtime, Controls, Error as Failed, Manifest, Trust};
 
-use crate::install::{cohort_of, kept_manifest, memory_of, pinned_publisher};
+use crate::install::{kept_manifest, memory_and_cohort_of, pinned_publisher};
+use crate::locking::default_state;
 use crate::release::loader;
-use crate::{Error, Options, updater};
+use crate::{Error, locking};
 
 /// Like [`runtime::load_manifest`], to update the game in `install`.
 ///
@@ -33,7 +34,7 @@ pub fn load_manifest_unless_stopped(
     tell: runtime::Tell,
 ) -> Result<runtime::Loaded, Error> {
     let pinned = pinned.into();
-    updater::remember_pin(install, pinned.pin())?;
+    locking::remember_pin(install, pinned.pin())?;
     load(location, pinned, install, controls, tell)
 }
 
@@ -44,7 +45,7 @@ pub fn load_manifest_to_verify(
     install: &Path,
 ) -> Result<Manifest, Error> {
     let loaded = load(location, pinned.into(), install, &Controls::default(), &drop)?;
-    Ok(runtime::amended_manifest(&Options::default_state(install), &loaded.manifest)?)
+    Ok(runtime::amended_manifest(&default_state(install), &loaded.manifest)?)
 }
 
 /// Like [`load_manifest`], for [`status`](crate::status()). It writes nothing, and never gives the kept
@@ -55,9 +56,10 @@ pub fn load_manifest_for_status(
     install: &Path,
     controls: &Controls,
 ) -> Result<Manifest, Error> {
-    let (trust, memory) = (remembered(pinned.into(), install)?, memory_of(install)?);
+    let trust = remembered(pinned.into(), install)?;
+    let (memory, cohort) = memory_and_cohort_of(install)?;
     Ok(loader(trust, memory.as_ref(), controls)
-        .choosing_for(Some(cohort_of(install)?))
+        .choosing_for(Some(cohort))
         .manifest(location)?
         .into())
 }
@@ -77,8 +79,9 @@ fn load(
     controls: &Controls,
     tell: runtime::Tell,
 ) -> Result<runtime::Loaded, Error> {
-    let (pinned, trust, memory) = (trust.pin(), remembered(trust, install)?, memory_of(install)?);
-    let loader = loader(trust, memory.as_ref(), controls).choosing_for(Some(cohort_of(install)?));
+    let (pinned, trust) = (trust.pin(), remembered(trust, install)?);
+    let (memory, cohort) = memory_and_cohort_of(install)?;
+    let loader = loader(trust, memory.as_ref(), controls).choosing_for(Some(cohort));
     let loaded = loader.telling(tell).manifest(location);
     // A captive portal answers with a web page.
     if let Err(
@@ -102,7 +105,7 @@ fn load(
     }
     loaded.map_err(|error| match error {
         runtime::Error::Stopped if controls.is_cancelled() => {
-            updater::cancel_run(install, true).err().unwrap_or(Error::Stopped)
+            locking::cancel_run(install, true).err().unwrap_or(Error::Stopped)
         }
         runtime::Error::WrongPublisher { signer, pinned: recorded } if pinned.is_none() => {
             Error::OtherPublisher { signer, pinned: recorded }

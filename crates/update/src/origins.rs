@@ -5,8 +5,10 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use patchswarm_runtime::{self as runtime, Act, Cleared, ClockPolicy, Controls, Manifest};
+use patchswarm_trust::Ledger;
 
 use crate::Error;
+use crate::release::loader_for;
 
 /// What one round of asking has brought.
 pub(crate) struct Answer {
@@ -32,6 +34,21 @@ pub(crate) fn ask(peer: &runtime::Options, controls: &Controls) -> Result<Answer
     let (manifest, cleared) =
         runtime::ask_without_a_peer(peer, Act::Keep, (controls, &tell, &give_up))?;
     if controls.is_stopped() { Err(Error::Stopped) } else { Ok(Answer { manifest, cleared }) }
+}
+
+/// The manifest under the origins' ledger or, if none answers, under the one at the store's direct URL. That shows
+/// which release has followed a withdrawn one, and confirms nothing.
+pub(crate) fn latest(manifest: &Manifest, controls: &Controls) -> Option<Manifest> {
+    let origins = &manifest.terms().origins;
+    let exchange = runtime::exchange_unless_stopped(manifest, origins, controls).ok();
+    let has_news = |it: &runtime::Exchange| it.manifest.ledger() != manifest.ledger();
+    exchange.filter(|it| !it.answered.is_empty() || has_news(it)).map(|it| it.manifest).or_else(
+        || {
+            let url = manifest.ledger()?.keys().store.as_ref()?.direct_ledger()?;
+            let (bytes, _) = loader_for(manifest, controls).read(url.as_ref()).ok()?;
+            Some(manifest.with_ledger(&Ledger::from_copy(&bytes).ok()?).0)
+        },
+    )
 }
 
 /// Whether the manifest came by a channel that does not give it to this install in the ledger that is in force.

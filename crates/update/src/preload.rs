@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use patchswarm_runtime::{self as runtime, unix_ms};
 use patchswarm_trust::Manifest;
 
-use crate::install::{Choice, Disk, Job, Pace, Supply, Wishes, settle_fetch};
+use crate::install::{Disk, Pace, Supply, Wishes, settle_fetch, start_preload};
 use crate::swarm::Swarm;
 use crate::{Error, Release, Report, origins, switching};
 
@@ -20,10 +20,8 @@ pub(crate) fn preload(
     swarm: &mut Swarm,
     pace: &Pace,
 ) -> Result<(), Error> {
-    let parts =
-        Choice::read(disk)?.parts(Some(disk), release, wishes.parts.as_ref(), &pace.controls)?;
     swarm.awaits_key = patience.is_some();
-    Job::new(disk, release, pace)?.start_preload(&parts, wishes, swarm)?;
+    start_preload(disk, release, pace, wishes, swarm)?;
     swarm.awaits_key = false;
     let (mut saved_at, mut look_ms) = (None, origins::expiry_ms(release.manifest()));
     while release.is_sealed() {

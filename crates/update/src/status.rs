@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::install::{Choice, Disk, Pace, Profile, cost, recorded};
 use crate::origins::{self, ensure_unexpired, is_superseded};
-use crate::{Condition, Error, Options, switching, updater};
+use crate::{Condition, Error, Options, Target, switching, updater};
 
 /// The first may show that the channel has gone on, and the second is then about its new release.
 const QUESTIONS_MAX: u32 = 2;
@@ -58,6 +58,17 @@ pub struct Named {
     pub release: PatchId,
     /// See [`Index::version`](crate::format::Index::version).
     pub version: String,
+}
+
+impl Target {
+    /// Loads the manifest, lets `adjust` complete the options, and gives their [`status`]. It blocks, and writes nothing.
+    pub fn status(
+        &self,
+        controls: &Controls,
+        adjust: impl FnOnce(&mut Options) -> Result<(), Error>,
+    ) -> Result<Status, Error> {
+        status(&self.load_latest(controls, adjust)?, controls)
+    }
 }
 
 /// What an update with these options would take. It writes nothing, so it may run beside an update, and it asks

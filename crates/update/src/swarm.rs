@@ -226,15 +226,19 @@ impl<'a> Swarm<'a> {
             is_late || controls.is_stopped() || heard.superseded.get().is_some()
         };
         let peer = self.running.as_ref().map(|it| &it.asker);
-        let mut cleared = peer.and_then(|it| it.ask(act, &|| give_up() || !self.is_running()));
+        let is_ticketless = || peer.is_some_and(Asker::is_ticketless);
+        let is_no_help = || !self.is_running() || is_ticketless();
+        let mut cleared = peer.and_then(|it| it.ask(act, &|| give_up() || is_no_help()));
         if cleared.is_none() && !give_up() && self.withdrawal()?.is_none() {
             let tell = &self.pace.tell;
             let tell = |report| {
                 heard.note(&report);
                 tell(Report::Peer(Box::new(report)));
             };
-            // It may have the port.
-            self.session.swarms.close();
+            // It may have the port. But a peer with no ticket may still have to download.
+            if !is_ticketless() {
+                self.session.swarms.close();
+            }
             let manifest;
             (manifest, cleared) =
                 runtime::ask_without_a_peer(&self.options, act, (controls, &tell, &give_up))?;
@@ -349,7 +353,7 @@ impl Supply for Swarm<'_> {
         let (reasons, heard) = (self.mirror_reasons.clone(), self.heard.clone());
         let pass_on = move || {
             let (controls, (alive, ended)) = (peer.controls().clone(), mpsc::channel::<()>());
-            let (owner, _reporting) = (&pace.controls, pace.reporter.lock());
+            let (owner, mut reporting) = (&pace.controls, None);
             let steer = move || {
                 while ended.recv_timeout(POLL) == Err(RecvTimeoutError::Timeout) {
                     owner.copy_all_but_a_cancel_to(&controls);
@@ -359,6 +363,10 @@ impl Supply for Swarm<'_> {
             thread::scope(|scope| {
                 thread::Builder::new().spawn_scoped(scope, steer)?;
                 while let Some(report) = peer.next_report() {
+                    // The heartbeat goes on while the peer waits for its ticket.
+                    if !matches!(report, runtime::Report::NoTicket { .. }) {
+                        reporting.get_or_insert_with(|| pace.reporter.lock());
+                    }
                     if let runtime::Report::Withdrawn { reason } = &report {
                         pace.withdrawn.get_or_init(|| reason.clone());
                     }

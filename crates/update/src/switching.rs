@@ -8,7 +8,7 @@ use patchswarm_runtime::{self as runtime, ChannelCopy, Controls, Manifest, Uncon
 use patchswarm_trust::{Cohort, Draft, Followed, Ticket};
 
 use crate::install::{POLL, Pace};
-use crate::origins::is_superseded;
+use crate::origins::{self, is_superseded};
 use crate::release::loader_for;
 use crate::{Error, Release, Report};
 
@@ -44,29 +44,37 @@ pub(crate) fn for_seed(
 /// build again in the next, which this waits for.
 pub(crate) fn successor(manifest: &Manifest, pace: &Pace) -> Option<Manifest> {
     let reason = manifest.withdrawal().or(pace.withdrawn.get().map(String::as_str));
-    let (since, found) = (Instant::now(), other_release(manifest, pace));
+    let by_the_site = || other_release(manifest, look(pace, |it| read(manifest, it)), pace);
+    // A neighbour passes on a withdrawal without the ledger that names the next release, and a cache may be behind.
+    let past_any_cache = || {
+        // A whole launch is here at once, and most have had the ledger with the withdrawal.
+        let is_behind = manifest.ledger().is_some_and(|it| it.withdrawal(manifest.id()).is_none());
+        manifest.followed().filter(|_| is_behind || reason == Some(Draft::REISSUE_REASON))?;
+        other_release(&look(pace, |it| origins::latest(manifest, it))?, None, pace)
+    };
+    let (since, found) = (Instant::now(), by_the_site().or_else(past_any_cache));
     if found.is_some() || manifest.followed().is_none() || reason != Some(Draft::REISSUE_REASON) {
         return found;
     }
     tell_of_a_wait(&"the studio is replacing a key", pace);
     while since.elapsed() < REISSUE_WAIT_MAX {
         wait_for(RETRY_PAUSE / 2, pace, || None::<()>).ok()?;
-        if let Some(found) = other_release(manifest, pace) {
+        if let Some(found) = by_the_site() {
             return Some(found);
         }
     }
-    None
+    past_any_cache()
 }
 
-fn other_release(manifest: &Manifest, pace: &Pace) -> Option<Manifest> {
-    let now = latest(manifest, look(manifest, pace))?;
+fn other_release(manifest: &Manifest, site: Option<ChannelCopy>, pace: &Pace) -> Option<Manifest> {
+    let now = latest(manifest, site)?;
     let live = now.live().ok().filter(|live| *live != manifest.id())?;
     telling_of_silence(pace, || loader_for(manifest, &pace.controls).release(&now, live)).ok()
 }
 
 /// When the channel expires as it is now, if it still names this release. `u64::MAX` is never.
 pub(crate) fn expiry_ms(manifest: &Manifest, pace: &Pace) -> Option<u64> {
-    let now = latest(manifest, look(manifest, pace))?;
+    let now = latest(manifest, look(pace, |it| read(manifest, it)))?;
     let names_it = now.ledger().channel(&now.name)?.names(manifest.id());
     names_it.then(|| now.ledger().expires_ms(&now.name).unwrap_or(u64::MAX))
 }
@@ -115,6 +123,9 @@ pub(crate) fn options_for(
         if given().is_none() && asked_for.replace(release) != Some(release) {
             (pace.tell)(Report::NeedsTicket { release, peer: key });
         }
+        if given().is_none() && runtime::may_use_the_cdn_without_a_ticket(&manifest) {
+            break;
+        }
         let round = manifest.terms().key_interval * CHANNEL_ROUND;
         let ticket = wait_for(round.min(patience.saturating_sub(since.elapsed())), pace, given)?;
         if let Some(given) = &ticket {
@@ -149,15 +160,15 @@ fn read(manifest: &Manifest, controls: &Controls) -> Option<ChannelCopy> {
     loader_for(manifest, controls).channel(&manifest.followed()?.location).ok()
 }
 
-/// The channel as it is now, if its place answers soon.
-fn look(manifest: &Manifest, pace: &Pace) -> Option<ChannelCopy> {
+/// What `read` finds, if it has an answer soon.
+fn look<T>(pace: &Pace, read: impl FnOnce(&Controls) -> Option<T>) -> Option<T> {
     let own = Controls::default();
     let steer = |waited| match waited < SILENCE_MAX {
         true => pace.controls.copy_all_but_a_cancel_to(&own),
         false => own.stop(),
     };
     steer(Duration::ZERO);
-    watched(|| read(manifest, &own), steer)
+    watched(|| read(&own), steer)
 }
 
 fn telling_of_silence<T>(pace: &Pace, load: impl FnOnce() -> T) -> T {

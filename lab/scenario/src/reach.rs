@@ -21,7 +21,7 @@ impl Peer {
         self.nat == Nat::None || self.port_mapping.is_some()
     }
 
-    /// How it meets `other`, as `docs/networks.md` says, if both have UDP.
+    /// How it meets `other`, as `docs/guide/networks.md` says, if both have UDP.
     pub fn crossing_to(&self, other: &Self) -> Crossing {
         let one_router = self.address.is_some() && self.address == other.address;
         if self.takes_calls() || other.takes_calls() || one_router || (self.ipv6 && other.ipv6) {

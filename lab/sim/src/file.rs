@@ -131,7 +131,18 @@ impl Disk for File {
 
 /// A file that is nearly all zeros, and keeps only the other pages.
 #[derive(Default)]
-pub(crate) struct SparseFile(Mutex<Pages>);
+pub(crate) struct SparseFile {
+    pages: Mutex<Pages>,
+    /// Writes that begin before this place are dropped.
+    forgets: u64,
+}
+
+impl SparseFile {
+    /// For one whose first `len` bytes nobody will read.
+    pub(crate) fn forgetting(len: u64) -> Self {
+        Self { forgets: len, ..Self::default() }
+    }
+}
 
 /// Each page that `len` bytes at `offset` touch: its number, their place in it, and its place in them.
 fn pages(offset: u64, len: usize) -> impl Iterator<Item = (usize, Range<usize>, Range<usize>)> {
@@ -147,7 +158,7 @@ fn pages(offset: u64, len: usize) -> impl Iterator<Item = (usize, Range<usize>, 
 
 impl Disk for SparseFile {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let kept = self.0.lock().expect("a panic ends the simulation");
+        let kept = self.pages.lock().expect("a panic ends the simulation");
         for (number, in_page, in_buffer) in pages(offset, buffer.len()) {
             let page = kept.get(&number).map_or(&ZEROS, |page| page);
             buffer[in_buffer].copy_from_slice(&page[in_page]);
@@ -156,7 +167,10 @@ impl Disk for SparseFile {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let mut kept = self.0.lock().expect("a panic ends the simulation");
+        if offset < self.forgets {
+            return Ok(());
+        }
+        let mut kept = self.pages.lock().expect("a panic ends the simulation");
         for (number, in_page, in_bytes) in pages(offset, bytes.len()) {
             let page = kept.entry(number).or_insert_with(|| Box::new(ZEROS));
             page[in_page].copy_from_slice(&bytes[in_bytes]);
@@ -188,7 +202,7 @@ mod tests {
             }
         }
         sparse.write(0, &[0; 6000]).unwrap();
-        assert!(sparse.0.lock().unwrap().is_empty());
+        assert!(sparse.pages.lock().unwrap().is_empty());
         copy.set_len(4000);
         copy.write(0, &patch).unwrap();
         assert_eq!(copy.to_vec(), *patch);

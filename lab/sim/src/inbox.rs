@@ -34,11 +34,18 @@ impl<T> Inbox<T> {
     }
 
     /// Hands out all that was posted before this slice: by slice, then by sender, then as it was sent.
-    pub(crate) fn collect(&self, slice_end: Nanos, mut take: impl FnMut(T)) {
+    pub(crate) fn collect(
+        &self,
+        slice_end: Nanos,
+        take: impl FnOnce(&mut dyn Iterator<Item = (Nanos, T)>),
+    ) {
         let Waiting { items, next_at } = &mut *self.waiting();
         let earlier = items.partition_point(|((slice, _), ..)| *slice < slice_end);
+        if earlier == 0 {
+            return;
+        }
         items[..earlier].sort_by_key(|(postmark, ..)| *postmark);
-        items.drain(..earlier).for_each(|(.., item)| take(item));
+        take(&mut items.drain(..earlier).map(|(_, arrives, item)| (arrives, item)));
         items.shrink_to(2 * earlier);
         *next_at = items.iter().map(|&(_, arrives, _)| arrives).min().unwrap_or(NEVER);
     }
@@ -60,7 +67,7 @@ mod tests {
             inbox.post(postmark, arrives, item);
         }
         assert_eq!(inbox.next_at(), 10);
-        inbox.collect(3, |item| got.push(item));
+        inbox.collect(3, |items| got.extend(items.map(|it| it.1)));
         assert_eq!((got.as_str(), inbox.next_at()), ("abcd", 14));
     }
 }

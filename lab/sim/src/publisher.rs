@@ -96,7 +96,13 @@ impl Publisher {
         first.set_channel(LIVE, ChannelState { live: Some(patch), ..ChannelState::default() });
         let direct = Some("https://store.test/game".to_string());
         let (address, url) = ("s3://store/game".into(), "https://cache.test/game".into());
-        let store = NamedStore { address, url, direct, is_open: false, services: Vec::new() };
+        let store = NamedStore {
+            address,
+            url,
+            direct,
+            access: patchswarm_trust::Access::Tickets,
+            services: Vec::new(),
+        };
         first.keys_mut().store = plan.mirrors.iter().any(|it| it.honest()).then_some(store);
         for number in (0..OLDER_RELEASES).filter(|_| plan.seed.is_multiple_of(3)) {
             let entry = ReleaseEntry::new(number.to_string(), number.into(), key.id(), 0);

@@ -1,7 +1,7 @@
 //! True time, which no peer can read, and things that wait for it.
 
-use std::cmp::{Ordering, Reverse};
-use std::collections::BinaryHeap;
+use std::cmp::Ordering;
+use std::collections::{BinaryHeap, VecDeque};
 
 /// A span, or the time since release. A small packet crosses a fast link in under a microsecond.
 pub(crate) type Nanos = u64;
@@ -24,46 +24,104 @@ pub(crate) fn nanos(seconds: f64) -> Nanos {
 
 /// Things to do, earliest first. Ties go in the order of their adding, so that a seed replays.
 /// Items are moved about, so they should be small.
-pub(crate) struct Agenda<T> {
-    entries: BinaryHeap<Entry<T>>,
+///
+/// Those of a kind that mostly come in order can wait in one of `ROWS` rows, which is cheaper than the heap.
+pub(crate) struct Agenda<T, const ROWS: usize = 0> {
+    heap: BinaryHeap<Entry<T>>,
+    rows: [VecDeque<Entry<T>>; ROWS],
     added: u64,
+    /// The earliest item's rank, and its row. The heap counts as the last.
+    first: (Rank, usize),
 }
 
-/// Its time and number, and the item.
-struct Entry<T>(Reverse<(Nanos, u64)>, T);
+/// An item's time, and then its number.
+type Rank = u128;
 
-impl<T> Agenda<T> {
+struct Entry<T>(Rank, T);
+
+impl<T, const ROWS: usize> Agenda<T, ROWS> {
     pub(crate) fn new() -> Self {
-        Self { entries: BinaryHeap::new(), added: 0 }
+        let rows = std::array::from_fn(|_| VecDeque::new());
+        Self { heap: BinaryHeap::new(), rows, added: 0, first: (Rank::MAX, ROWS) }
     }
 
     pub(crate) fn add(&mut self, at: Nanos, item: T) {
-        self.entries.push(Entry(Reverse((at, self.added)), item));
-        self.added += 1;
+        let rank = self.rank(at, ROWS);
+        self.heap.push(Entry(rank, item));
+    }
+
+    pub(crate) fn add_to_row(&mut self, row: usize, at: Nanos, item: T) {
+        if self.rows[row].back().is_some_and(|last| at < time_of(last.0)) {
+            return self.add(at, item);
+        }
+        let rank = self.rank(at, row);
+        self.rows[row].push_back(Entry(rank, item));
+    }
+
+    /// These may come in any order.
+    pub(crate) fn sort_into_row(&mut self, row: usize, items: impl Iterator<Item = (Nanos, T)>) {
+        for (at, item) in items {
+            let rank = self.rank(at, row);
+            self.rows[row].push_back(Entry(rank, item));
+        }
+        self.rows[row].make_contiguous().sort_unstable_by_key(|it| it.0);
     }
 
     pub(crate) fn next_at(&self) -> Nanos {
-        self.entries.peek().map_or(NEVER, |&Entry(Reverse((at, _)), _)| at)
+        time_of(self.first.0)
     }
 
     /// The earliest item, and when it was due.
     pub(crate) fn pop(&mut self) -> Option<(Nanos, T)> {
-        self.entries.pop().map(|Entry(Reverse((at, _)), item)| (at, item))
+        let Entry(rank, item) = match self.rows.get_mut(self.first.1) {
+            Some(row) => row.pop_front(),
+            None => self.heap.pop(),
+        }?;
+        self.find_first();
+        Some((time_of(rank), item))
     }
 
     pub(crate) fn retain(&mut self, keep: impl Fn(&T) -> bool) {
-        self.entries.retain(|Entry(_, item)| keep(item));
+        self.heap.retain(|it| keep(&it.1));
+        self.rows.iter_mut().for_each(|row| row.retain(|it| keep(&it.1)));
+        self.find_first();
     }
 
     /// Gives back the room that a burst took.
     pub(crate) fn shrink(&mut self) {
-        self.entries.shrink_to(2 * self.entries.len());
+        self.heap.shrink_to(2 * self.heap.len());
+        self.rows.iter_mut().for_each(|row| row.shrink_to(2 * row.len()));
+    }
+
+    /// That of a new item in this row.
+    fn rank(&mut self, at: Nanos, row: usize) -> Rank {
+        let rank = Rank::from(at) << Nanos::BITS | Rank::from(self.added);
+        self.added += 1;
+        if rank < self.first.0 {
+            self.first = (rank, row);
+        }
+        rank
+    }
+
+    fn find_first(&mut self) {
+        let rank = |entry: Option<&Entry<T>>| entry.map_or(Rank::MAX, |it| it.0);
+        self.first = (rank(self.heap.peek()), ROWS);
+        for (row, entries) in self.rows.iter().enumerate() {
+            if rank(entries.front()) < self.first.0 {
+                self.first = (rank(entries.front()), row);
+            }
+        }
     }
 }
 
+fn time_of(rank: Rank) -> Nanos {
+    (rank >> Nanos::BITS) as Nanos
+}
+
+/// The earliest is the greatest, as a heap needs it.
 impl<T> Ord for Entry<T> {
     fn cmp(&self, other: &Self) -> Ordering {
-        self.0.cmp(&other.0)
+        other.0.cmp(&self.0)
     }
 }
 
@@ -87,7 +145,7 @@ mod tests {
 
     #[test]
     fn ties_keep_their_order() {
-        let mut agenda = Agenda::new();
+        let mut agenda = Agenda::<_>::new();
         agenda.add(1, 'a');
         agenda.add(2, 'b');
         assert_eq!((agenda.pop(), agenda.pop()), (Some((1, 'a')), Some((2, 'b'))));
@@ -96,5 +154,24 @@ mod tests {
         }
         let rest: String = std::iter::from_fn(|| agenda.pop()).map(|(_, item)| item).collect();
         assert_eq!((rest.as_str(), agenda.next_at()), ("cde", NEVER));
+    }
+
+    #[test]
+    fn rows_change_nothing_of_the_order() {
+        let (mut plain, mut rowed) = (Agenda::<_>::new(), Agenda::<_, 2>::new());
+        for step in 0..3000_u32 {
+            let at = Nanos::from(step / 8 + (step.wrapping_mul(2_654_435_761) >> 29));
+            let items = [(at + 1, step), (at, step + 1)];
+            let items = &items[..if step % 3 == 0 { 2 } else { 1 }];
+            items.iter().for_each(|&(at, item)| plain.add(at, item));
+            match step % 3 {
+                0 => rowed.sort_into_row(0, items.iter().copied()),
+                1 => rowed.add_to_row(1, at + 1, step),
+                _ => rowed.add(at + 1, step),
+            }
+            for _ in 0..if step % 10 == 0 { 13 } else { 0 } {
+                assert_eq!((rowed.next_at(), rowed.pop()), (plain.next_at(), plain.pop()));
+            }
+        }
     }
 }

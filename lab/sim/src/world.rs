@@ -52,7 +52,8 @@ struct Seat {
 
 impl Seat {
     fn run_until(&mut self, end: Nanos, inboxes: &[Inbox<Box<Packet>>]) {
-        inboxes[self.index].collect(end, |packet| self.host.expect(packet));
+        self.host.prefetch();
+        inboxes[self.index].collect(end, |packets| self.host.expect(packets));
         self.next_at = self.host.run_until(end);
         for packet in self.host.outbox.drain(..) {
             inboxes[packet.to].post((end, self.index), packet.arrives, packet);

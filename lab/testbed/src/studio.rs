@@ -140,7 +140,7 @@ impl Studio {
             fs::copy(stored(entry.context("the ledger lacks the release")?.0), &path)?;
         }
         for (_, entry) in ledger.releases() {
-            for way in &entry.ways_back {
+            for way in entry.ways_back() {
                 let folder = self.folder.ways_back_to(entry.version.parse()?);
                 fs::create_dir_all(&folder)?;
                 fs::copy(stored(way.manifest), folder.join(way.manifest.to_string()))?;

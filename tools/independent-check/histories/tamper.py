@@ -231,9 +231,96 @@ def follower_stays_behind(history, records):
         entry["answer"]["verified_bytes"] = 0
 
 
-OF_A_CHANNEL = [
-    (rollback_ignored, "H2"),
-    (download_begun_again, "U23"),
+def first_version_for_ever(history, records):
+    for entry in events(history, "saved", "player"):
+        entry["answer"]["version"] = "v1"
+
+
+def other_cohorts(history, records):
+    for entry in of(history, "intent", percent=50):
+        entry["percent"] = 0
+
+
+def job_undone(history, records):
+    of(history, "listed")[-1]["answer"]["channels"]["live"]["live"] = "v1"
+
+
+def job_crashed(history, records):
+    of(history, "job")[-1]["code"] = 101
+
+
+def pruned_too_much(history, records):
+    del of(history, "stock")[0]["files"][::2]
+
+
+def installed_unasked(history, records):
+    for entry in of(history, "start"):
+        entry["argv"] = [it for it in entry["argv"] if it != "--keep-current"]
+    history[:] = [it for it in history if it.get("order") != dict(command="install")]
+
+
+def refusal_lifted(error):
+    def alter(history, records):
+        for entry in of(history, "ticket", error=error):
+            entry.update(status=200, error=None)
+
+    alter.__name__ = f"no_{error}"
+    return alter
+
+
+def all_banned(history, records):
+    for entry in of(history, "ticket", status=200):
+        entry.update(status=403, error="banned")
+
+
+def seeders_unlisted(history, records):
+    of(history, "operator")[0]["answer"]["seeders"] = []
+
+
+def call_forgotten(history, records):
+    history[:] = [it for it in history if it.get("answer", {}).get("event") != "ended" or it["answer"].get("call", 1) % 2]
+
+
+def figure_falls(history, records):
+    for entry in events(history, "state", "launcher"):
+        entry["answer"]["fraction"] = 1 / entry["t"]
+
+
+def changed_in_play(history, records):
+    for look in of(history, "look", moment="played"):
+        spoil(look)
+
+
+def file_held(history, records):
+    for entry in of(history, "at_rest"):
+        entry["held"] = ["data/0.pak"]
+
+
+def always_outdated(history, records):
+    for entry in of(history, "at_rest"):
+        entry["state"]["outdated"] = True
+
+
+OF_A_STUDIO = [
+    (call_forgotten, "A1"),
+    (figure_falls, "A2"),
+    (changed_in_play, "A3"),
+    (file_held, "A4"),
+    (always_outdated, "A5"),
+    (first_version_for_ever, "H2"),
+    (other_cohorts, "G3"),
+    (job_undone, "G1"),
+    (job_crashed, "G2"),
+    (pruned_too_much, "G4"),
+    (installed_unasked, "G5"),
+    (refusal_lifted("token_signature"), "V1"),
+    (refusal_lifted("channel_closed"), "V1"),
+    (refusal_lifted("too_many_machines"), "V2"),
+    (refusal_lifted("banned"), "V3"),
+    (all_banned, "V4"),
+    (seeders_unlisted, "V5"),
+]
+OF_A_LIVE_GAME = [
     (follower_stays_behind, "H9"),
     (wrong_save, "1a"),
     (lost_save, "1c"),
@@ -241,7 +328,14 @@ OF_A_CHANNEL = [
     (honest_suspended, "3a"),
     (altered_proof, "3b"),
     (crash, "5d"),
+    (bad_block_sent, "2b"),
+    (bad_block_passed, "2c"),
+    (mixed_unchecked, "2a"),
+    (stale_key, "2d"),
+    (seeders_never_expel, "4a 4c"),
+    (restart_forgets, "4b"),
 ]
+OF_A_CHANNEL = [(rollback_ignored, "H2"), (download_begun_again, "U23")]
 OF_A_SEALED_RELEASE = [(installed_before_the_key, "P2"), (download_begun_again, "P3"), (key_never_comes, "P4")]
 ALTERATIONS = [
     (source_spoiled, "F15"),
@@ -287,7 +381,8 @@ def main(kept):
     first, missed = judge(kept, copy.deepcopy(history), records), 0
     before = {breach[:4] for breach in first.breaches}
     sealed = OF_A_SEALED_RELEASE * ("sealed" in first.world.get("extras", ()))
-    for alter, promises in OF_A_CHANNEL if first.world.get("channel") else sealed + ALTERATIONS:
+    live = OF_A_LIVE_GAME + (OF_A_STUDIO if first.world.get("studio") else OF_A_CHANNEL)
+    for alter, promises in live if first.world.get("channel") else sealed + ALTERATIONS:
         if alter is changed_with_no_yes and not first.is_update:
             continue
         altered = copy.deepcopy(history), {name: list(lines) for name, lines in records.items()}

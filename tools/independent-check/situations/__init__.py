@@ -1,1 +1,1 @@
-"""Set situations for the rows of docs/promise-list.md that a random history does not reach."""
+"""Set situations for the promises of promises.toml that a random history does not reach."""

@@ -140,7 +140,8 @@ class Launch:
         self.publisher = re.search(r"publisher\s+([0-9a-f]{64})", said)[1]
         self.public = f"{self.keys}/public" if self.is_release else name
         self.manifest = f"{self.public}/release.manifest" if self.is_release else f"{self.keys}/patch.manifest"
-        self.origin = self.serve() if serve else None
+        # An origin takes its folder for its source only if the publisher's key is there.
+        self.origin = self.serve("--trust-disk" * ("--publisher-key" in options)) if serve else None
 
     def serve(self, options="", **how):
         self.origin = Run(f"origin {self.manifest} {self.public} --key {self.keys}/origin-0.key {options}", **how)

@@ -166,5 +166,6 @@ def power_cut_after_publishing():
         assert run.code() == 0, run
         before = look("disk")
         disk.cut_power()
-        lost = [path for path, it in before.items() if look("disk").get(path) != it and not path.endswith("lock")]
+        # The spare copy of an identity is made again at the next start.
+        lost = [path for path, it in before.items() if look("disk").get(path) != it and not path.endswith(("lock", "-spare.key"))]
         expect("K8", not lost, f"what `{line.split()[0]}` wrote survives a power cut", lost)

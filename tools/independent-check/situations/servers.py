@@ -47,9 +47,10 @@ def a_manifest_from_the_web():
     tries = [
         (False, "plain HTTP", plain, "", {}),
         (True, "plain HTTP with a pin", plain, pin, {}),
-        (False, "an unknown certificate", secure, "", {}),
-        (True, "a known certificate", secure, "", trusting),
-        (False, "a redirect to plain HTTP", f"{secure}/moved", "", trusting),
+        (False, "an unknown certificate", secure, pin, {}),
+        (False, "HTTPS with no pin", secure, "", trusting),
+        (True, "a known certificate", secure, pin, trusting),
+        (False, "a redirect to plain HTTP", f"{secure}/moved", pin, trusting),
         (True, "a proxy", "http://studio.invalid", pin, {"HTTP_PROXY": plain}),
     ]
     for number, (works, what, url, options, env) in enumerate(tries):

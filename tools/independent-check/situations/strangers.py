@@ -13,7 +13,7 @@ from histories.recorder import stranger
 
 from .bench import MIB, Launch, Run, address, expect, noise, situation
 
-MEMORY_MIB = 512  # docs/capacity.md
+MEMORY_MIB = 512  # journal/sizing-a-launch.md
 
 
 def endpoint(text):

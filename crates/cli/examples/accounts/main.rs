@@ -1,4 +1,4 @@
-//! An account service that admits one key for each account to a game or a patch. See `docs/launcher.md`.
+//! An account service that admits one key for each account to a game or a patch. See `docs/guide/logins.md`.
 //!
 //! An expulsion shuts out a key. It shuts out a cheat only if the cheat cannot have a second key
 //! admitted, and that is all that this service is for.

@@ -3,12 +3,11 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use patchswarm_studio::{Amendment, OriginMove, Report, Selection, UnlockOptions, Upload};
+use patchswarm_studio::{Amendment, OriginMove, Report, Selection, UnlockOptions, Upload, parse};
 use patchswarm_trust::Origin;
 use serde_json::json;
 
-use super::{finish, named, parse_peer, print_told, print_written};
-use crate::args::parse_origin;
+use super::{finish, named, print_told, print_written};
 use crate::failure::Failure;
 use crate::screen::{answer, print};
 
@@ -26,11 +25,11 @@ pub(crate) struct SelectionArgs {
     #[arg(long, value_name = "VERSION")]
     release: Option<String>,
     /// A seeder or player to tell besides the origins; may be repeated
-    #[arg(long = "peer", value_name = "KEY@ADDR", value_parser = parse_peer)]
+    #[arg(long = "peer", value_name = "KEY@ADDR", value_parser = parse::peer)]
     peers: Vec<Origin>,
     /// Print one line of JSON, for a script
     #[arg(long)]
-    pub(crate) json: bool,
+    json: bool,
 }
 
 #[derive(Debug, Args)]
@@ -38,10 +37,10 @@ pub(crate) struct AmendArgs {
     #[command(flatten)]
     pub(crate) common: SelectionArgs,
     /// Add an origin here; its origin-N.key is written beside the publisher's key
-    #[arg(long, value_name = "HOST:PORT", value_parser = parse_origin)]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse::origin)]
     add_origin: Vec<String>,
     /// Give the origin with this number a new address
-    #[arg(long, value_name = "N=HOST:PORT", value_parser = parse_move)]
+    #[arg(long, value_name = "N=HOST:PORT", value_parser = parse::origin_move)]
     move_origin: Vec<OriginMove>,
     /// Add a web mirror
     #[arg(long, value_name = "URL", value_parser = crate::args::parse_mirror)]
@@ -50,13 +49,13 @@ pub(crate) struct AmendArgs {
     #[arg(long, value_name = "URL")]
     remove_mirror: Vec<String>,
     /// Replace the deadline that paces the studio's servers, as for `release`, or end it with `none`
-    #[arg(long, value_name = "WHEN", value_parser = crate::deadline::parse_amended)]
+    #[arg(long, value_name = "WHEN", value_parser = parse::amended_deadline)]
     #[arg(conflicts_with_all = ["add_origin", "move_origin", "add_mirror", "remove_mirror"])]
-    deadline: Option<crate::deadline::Amended>,
+    deadline: Option<parse::Until>,
     // Gains an amendment while an origin does not answer; nothing was measured. Off because one that is
     // built on a stale list undoes a later amendment. Turn it on to move a dead origin, with the latest
     // statement in hand. See journal/bugs/amend-built-on-a-stale-list.md.
-    /// Go on though an origin does not answer; it must then hold no later ledger than this command finds
+    /// Go on even if an origin does not answer; only if it cannot hold a newer ledger than this command finds
     #[arg(long)]
     origins_down: bool,
     // Gains a new origin at an address that a retired one had. Off because a server has only one key. Turn it on once
@@ -85,7 +84,7 @@ pub(crate) struct UnlockArgs {
     // Gains a launch on time while an origin does not answer. Off because that origin may be alone in
     // knowing of a withdrawal. Turn it on if nobody else can have withdrawn the release.
     // See journal/bugs/unlock-gives-out-a-withdrawn-releases-key.md.
-    /// Give out the key though an origin does not answer; nobody must have withdrawn the release elsewhere
+    /// Publish the key even if an origin does not answer; only if nobody can have withdrawn the release elsewhere
     #[arg(long)]
     origins_down: bool,
 }
@@ -101,7 +100,6 @@ pub(crate) struct VouchArgs {
 
 impl SelectionArgs {
     fn into_selection(self) -> Selection {
-        crate::log::install_for_warnings();
         let Self { manifest, config, publisher_key, release, peers, .. } = self;
         Selection { manifest, config, publisher_key, release, peers }
     }
@@ -141,7 +139,6 @@ pub(crate) fn unlock(args: UnlockArgs) -> Result<(), Failure> {
 }
 
 pub(crate) fn vouch(args: VouchArgs) -> Result<(), Failure> {
-    crate::log::install_for_warnings();
     let VouchArgs { manifest, publisher_key } = args;
     let vouched =
         patchswarm_studio::vouch(&Selection { manifest, publisher_key, ..Selection::default() })?;
@@ -174,12 +171,4 @@ fn print_report(report: Report, event: Option<&str>) -> Result<(), Failure> {
         print(format_args!("to upload  {} as {}", upload.file.display(), upload.url.display()));
     }
     finish(report.announcement.failure)
-}
-
-fn parse_move(text: &str) -> Result<OriginMove, &'static str> {
-    let parse = || {
-        let (index, address) = text.split_once('=')?;
-        Some(OriginMove { index: index.parse().ok()?, address: parse_origin(address).ok()? })
-    };
-    parse().ok_or("give the N of origin-N.key, then =, then HOST:PORT")
 }

@@ -1,14 +1,13 @@
 //! `patchswarm promote` and `patchswarm renew`.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use clap::Args;
 use patchswarm_runtime::{files, without_password};
 use patchswarm_studio::named::{Destination, NamedStore, PromotionState, channel_name};
-use patchswarm_studio::{PromoteOptions, Promotion, RenewOptions, RevokeOptions};
-use patchswarm_trust::{Ledger, UrlError, WebUrl};
-use patchswarm_update::Release;
+use patchswarm_studio::{PromoteOptions, Promotion, RenewOptions, RevokeOptions, parse};
+use patchswarm_trust::Ledger;
 
 use super::{finish, keys, named, print_written};
 use crate::failure::Failure;
@@ -36,7 +35,7 @@ pub(crate) struct PromoteArgs {
     wait: Duration,
     /// Print one line of JSON, for a script
     #[arg(long)]
-    pub(crate) json: bool,
+    json: bool,
     /// The publisher.key that signs the channel
     #[arg(long, value_name = "FILE", default_value = named::PUBLISHER_KEY)]
     publisher_key: PathBuf,
@@ -51,7 +50,7 @@ pub(crate) struct PromoteArgs {
     #[arg(long, value_name = "CHANNEL")]
     handovers_from: Option<PathBuf>,
     /// The manifest's URL [default: its path from the channel's folder]
-    #[arg(long, value_name = "URL", value_parser = parse_url)]
+    #[arg(long, value_name = "URL", value_parser = parse::manifest_url)]
     url: Option<String>,
     // Gains an upload in the right order, with nothing to lay out. Off because a release that lies on the
     // web server already would take its disk twice. Turn it on when the manifest is still in `release`'s
@@ -73,7 +72,7 @@ pub(crate) struct PromoteArgs {
     same_channel: bool,
     // Gains a site that is made again before its origins can start. Off because the lost site may have been alone
     // in holding a withdrawal. See journal/bugs/promote-trusts-its-own-missing-site.md.
-    /// Make a lost site again though no origin is sure of the ledger; nobody must have withdrawn it elsewhere
+    /// Recreate a lost site even if no origin knows the latest ledger; only if nobody can have withdrawn the release elsewhere
     #[arg(long)]
     origins_down: bool,
 }
@@ -99,7 +98,6 @@ pub(crate) struct RenewArgs {
 }
 
 pub(crate) fn promote(args: PromoteArgs) -> Result<(), Failure> {
-    crate::log::install_for_warnings();
     let revocation = RevokeOptions {
         given: args.channel.clone(),
         config: args.config.clone(),
@@ -160,12 +158,11 @@ fn end_a_handover(
 ) -> Result<(), Failure> {
     let Some(previous) = previous else { return Ok(()) };
     let done = patchswarm_studio::revoke_derived_keys(previous, options)?;
-    if !done.keys.is_empty() && !as_json {
-        keys::print_revoked(&done, options)?;
-    } else if !done.keys.is_empty() && done.failure.is_none() {
-        answer(keys::revoked_json(&done))?;
+    if done.keys.is_empty() {
+        finish(done.failure)
+    } else {
+        keys::show_revoked(done, options, as_json)
     }
-    finish(done.failure)
 }
 
 fn promotion_json(promotion: &Promotion) -> serde_json::Value {
@@ -208,7 +205,6 @@ fn print_promotion(promotion: &Promotion) {
 }
 
 pub(crate) fn renew(args: RenewArgs) -> Result<(), Failure> {
-    crate::log::install_for_warnings();
     let RenewArgs { channel, config, key, live_at, origins_down } = args;
     let Some(channel) = channel else {
         let mut store = NamedStore::open(config.as_deref())?;
@@ -237,13 +233,6 @@ pub(crate) fn renew(args: RenewArgs) -> Result<(), Failure> {
 fn print_expiry(ledger: &Ledger, channel: &str) {
     print(format_args!("serial     {}", ledger.channel(channel).map_or(0, |it| it.promoted_ms)));
     if let Some(expires_ms) = ledger.expires_ms(channel) {
-        let expiry = SystemTime::UNIX_EPOCH + Duration::from_millis(expires_ms);
-        print(format_args!("expires    {}", humantime::format_rfc3339_seconds(expiry)));
+        print(format_args!("expires    {}", named::time(expires_ms)));
     }
-}
-
-/// A URL that ends in a slash is the public folder's.
-fn parse_url(text: &str) -> Result<String, UrlError> {
-    let url = WebUrl::parse(text.trim())?;
-    Ok(if url.file_name().is_empty() { url.inside(Release::MANIFEST) } else { url }.to_string())
 }

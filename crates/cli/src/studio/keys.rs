@@ -1,41 +1,61 @@
-//! `grant`, `revoke` and `amnesty`.
+//! `grant`, `revoke`, `amnesty` and `repair`.
 
 use std::path::PathBuf;
-use std::time::SystemTime;
 
 use clap::Args;
-use patchswarm_runtime::files;
-use patchswarm_studio::named::{NamedStore, channel_name};
-use patchswarm_studio::{Distrusted, Reissued, RevokeOptions, Revoked};
+use patchswarm_studio::named::channel_name;
+use patchswarm_studio::{
+    Distrusted, Reissued, RepairOptions, Repaired, RevokeOptions, Revoked, parse,
+};
 use patchswarm_trust::Origin;
 use serde_json::json;
 
-use super::named::{CommonArgs, PUBLISHER_KEY};
-use super::{finish, parse_peer, print_written};
+use super::named::{PUBLISHER_KEY, SignedArgs, lacks, time};
+use super::{finish, print_written};
 use crate::failure::Failure;
 use crate::screen::answer;
 
+const OWNER: &str = "The key that owns the game";
+
+/// All that `repair` takes. It finds a game with a store or without.
 #[derive(Debug, Args)]
+pub(crate) struct GameArgs {
+    /// A channel or a manifest of the game; leave it out for a game in a store
+    manifest: Option<PathBuf>,
+    /// The settings of a game in a store [default: patchswarm.toml]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The game's publisher.key
+    #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
+    publisher_key: PathBuf,
+    /// An origin at an address that the ledger lacks; may be repeated
+    #[arg(long = "peer", value_name = "KEY@ADDR", value_parser = parse::peer)]
+    peers: Vec<Origin>,
+    /// Print one line of JSON, for a script
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Debug, Args)]
+#[command(mut_arg("publisher_key", |it| it.help(OWNER)))]
 pub(crate) struct GrantArgs {
     /// What `revoke` will know the key by, such as ci
     name: String,
     /// The new key's file; a key that is there already is the one granted
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// The key that owns the game
-    #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
-    publisher_key: PathBuf,
     #[command(flatten)]
-    pub(crate) common: CommonArgs,
+    common: SignedArgs,
 }
 
 #[derive(Debug, Args)]
+#[command(mut_arg("publisher_key", |it| {
+    it.help(format!("{OWNER}; a new origin's or admission key is written beside it"))
+}))]
 pub(crate) struct RevokeArgs {
     /// A granted key's name, or the id of that, of an origin's key or of the admission key
     #[arg(value_name = "NAME_OR_KEY")]
     key: String,
-    /// A channel or a manifest of the game; leave it out for a game in a store
-    manifest: Option<PathBuf>,
     /// Sign this release of a granted key again, since you trust its build; may be repeated
     #[arg(long, value_name = "RELEASE_ID")]
     keep: Vec<String>,
@@ -44,65 +64,44 @@ pub(crate) struct RevokeArgs {
     /// Sign the live releases again though some origin lacks the revocation
     #[arg(long)]
     origins_down: bool,
-    /// An origin at an address that the ledger lacks; may be repeated
-    #[arg(long = "peer", value_name = "KEY@ADDR", value_parser = parse_peer)]
-    peers: Vec<Origin>,
-    /// The settings of a game in a store [default: patchswarm.toml]
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
-    /// The key that owns the game; a new origin's or admission key is written beside it
-    #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
-    publisher_key: PathBuf,
-    /// Print one line of JSON, for a script
-    #[arg(long)]
-    pub(crate) json: bool,
+    #[command(flatten)]
+    game: GameArgs,
 }
 
 #[derive(Debug, Args)]
+#[command(mut_arg("publisher_key", |it| it.help(OWNER)))]
 pub(crate) struct AmnestyArgs {
-    /// A channel or a manifest of the game; leave it out for a game in a store
-    manifest: Option<PathBuf>,
     /// From when on expulsions are void, in UTC (2030-06-01T17:00:00Z) or before now (48h)
-    #[arg(long, value_name = "WHEN", value_parser = parse_past)]
+    #[arg(long, value_name = "WHEN", value_parser = parse::past)]
     since: u64,
-    /// An origin at an address that the ledger lacks; may be repeated
-    #[arg(long = "peer", value_name = "KEY@ADDR", value_parser = parse_peer)]
-    peers: Vec<Origin>,
-    /// The settings of a game in a store [default: patchswarm.toml]
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
-    /// The key that owns the game
-    #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
-    publisher_key: PathBuf,
-    /// Print one line of JSON, for a script
-    #[arg(long)]
-    pub(crate) json: bool,
+    #[command(flatten)]
+    game: GameArgs,
 }
 
-/// Returns a Unix time in milliseconds.
-fn parse_past(text: &str) -> Result<u64, &'static str> {
-    let since_1970 = |it: SystemTime| it.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    let now = since_1970(SystemTime::now());
-    let dated = humantime::parse_rfc3339_weak(text).ok().map(since_1970);
-    match dated.or_else(|| Some(now.saturating_sub(humantime::parse_duration(text).ok()?))) {
-        Some(time) if time <= now => Ok(time.as_millis() as u64),
-        Some(_) => Err("that time has not come yet"),
-        None => {
-            Err("give a time in UTC, such as 2030-06-01T17:00:00Z, or one before now, such as 48h")
-        }
+pub(crate) fn repair(args: GameArgs) -> Result<(), Failure> {
+    let GameArgs { manifest: given, config, publisher_key, peers, json } = args;
+    let Repaired { written, pending, disputed, failure } =
+        patchswarm_studio::repair(&RepairOptions { given, config, publisher_key, peers })?;
+    if !json {
+        print_written(&written);
+        lacks(&pending).try_for_each(|lack| answer(format_args!("pending    {lack}")))?;
+        let advice =
+            "names nothing, since two branches had each changed it; promote a release there";
+        disputed.iter().try_for_each(|name| answer(format_args!("channel    {name} {advice}")))?;
+    } else if failure.is_none() {
+        answer(
+            json!({ "event": "repaired", "confirmed": pending.is_empty(), "disputed": disputed }),
+        )?;
     }
+    finish(failure)
 }
 
-pub(crate) fn amnesty(args: AmnestyArgs) -> Result<(), Failure> {
-    crate::log::install_for_warnings();
-    let AmnestyArgs { manifest: given, since, peers, config, publisher_key, json } = args;
+pub(crate) fn amnesty(AmnestyArgs { since, game }: AmnestyArgs) -> Result<(), Failure> {
+    let GameArgs { manifest: given, peers, config, publisher_key, json } = game;
     let options = RevokeOptions { given, config, publisher_key, peers, ..RevokeOptions::default() };
     let done = patchswarm_studio::amnesty(since, &options)?;
     if !json {
-        answer(format_args!(
-            "pardoned   whoever has been expelled since {}",
-            super::named::time(since)
-        ))?;
+        answer(format_args!("pardoned   whoever has been expelled since {}", time(since)))?;
         print_written(&done.written);
     } else if done.failure.is_none() {
         answer(json!({ "event": "pardoned", "since_ms": since }))?;
@@ -111,32 +110,36 @@ pub(crate) fn amnesty(args: AmnestyArgs) -> Result<(), Failure> {
 }
 
 pub(crate) fn grant(args: &GrantArgs) -> Result<(), Failure> {
-    crate::log::install_for_warnings();
-    let mut store = NamedStore::open(Some(&args.common.config))?;
+    let (mut store, owner) = args.common.open()?;
     let (name, file) = (&args.name, args.out.display().to_string());
-    let owner = files::read_key(&args.publisher_key)?;
     let key = patchswarm_studio::grant(&mut store, name, &args.out, &owner)?;
-    match args.common.json {
+    match args.common.game.json {
         true => answer(json!({ "event": "granted", "name": name, "key": key, "secret": file })),
         false => answer(format_args!("granted    {key} ({name})\nsecret     {file}")),
     }
 }
 
 pub(crate) fn revoke(args: RevokeArgs) -> Result<(), Failure> {
-    crate::log::install_for_warnings();
-    let RevokeArgs { key, manifest: given, keep, origins_down, peers, config, publisher_key, json } =
-        args;
+    let RevokeArgs { key, keep, origins_down, game } = args;
+    let GameArgs { manifest: given, peers, config, publisher_key, json } = game;
     let options = RevokeOptions { key, given, config, publisher_key, peers, keep, origins_down };
-    let done = patchswarm_studio::revoke(&options)?;
-    if !json {
-        print_revoked(&done, &options)?;
+    show_revoked(patchswarm_studio::revoke(&options)?, &options, json)
+}
+
+pub(super) fn show_revoked(
+    done: Revoked,
+    options: &RevokeOptions,
+    as_json: bool,
+) -> Result<(), Failure> {
+    if !as_json {
+        print_revoked(&done, options)?;
     } else if done.failure.is_none() {
         answer(revoked_json(&done))?;
     }
     finish(done.failure)
 }
 
-pub(super) fn revoked_json(done: &Revoked) -> serde_json::Value {
+fn revoked_json(done: &Revoked) -> serde_json::Value {
     json!({
         "event": "revoked",
         "keys": done.keys,
@@ -147,7 +150,7 @@ pub(super) fn revoked_json(done: &Revoked) -> serde_json::Value {
     })
 }
 
-pub(super) fn print_revoked(done: &Revoked, options: &RevokeOptions) -> Result<(), Failure> {
+fn print_revoked(done: &Revoked, options: &RevokeOptions) -> Result<(), Failure> {
     let mut lines = Vec::from_iter(done.keys.iter().map(|it| format!("revoked    {it}")));
     lines
         .extend(done.secrets.iter().map(|it| format!("secret     {}, which is new", it.display())));

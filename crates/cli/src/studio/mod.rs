@@ -11,6 +11,7 @@ use std::path::PathBuf;
 use patchswarm_studio::change::Outcome;
 use patchswarm_studio::{ListedSeeders, Told, Written};
 use patchswarm_trust::Origin;
+use serde_json::Value;
 
 pub(crate) use self::changes::{
     AmendArgs, UnlockArgs, VouchArgs, WithdrawArgs, amend, unlock, vouch, withdraw,
@@ -73,6 +74,12 @@ pub(crate) fn finish(failure: Option<patchswarm_studio::Error>) -> Result<(), Fa
     failure.map_or(Ok(()), |it| Err(it.into()))
 }
 
+/// An event with the fields of all these objects.
+fn event(name: &str, objects: impl IntoIterator<Item = Value>) -> Value {
+    let fields = objects.into_iter().flat_map(|it| it.as_object().cloned().unwrap_or_default());
+    fields.chain([("event".into(), name.into())]).collect()
+}
+
 fn print_told(told: &[Told]) {
     for Told { origin: Origin { address, .. }, outcome, has_moved } in told {
         print(match outcome {
@@ -87,9 +94,4 @@ fn print_told(told: &[Told]) {
             _ => format!("pending    {address} {outcome}"),
         });
     }
-}
-
-fn parse_peer(text: &str) -> Result<Origin, &'static str> {
-    let (key, address) = patchswarm_studio::parse_key_and_address(text)?;
-    Ok(Origin { key, address: address.to_string() })
 }

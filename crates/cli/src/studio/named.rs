@@ -1,4 +1,4 @@
-//! The commands for a game in a store: `init`, `push`, `promote --to`, `rollback`, `list` and `repair`.
+//! The commands for a game in a store: `init`, `push`, `promote --to`, `rollback`, `prune` and `list`.
 
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -11,11 +11,11 @@ use patchswarm_studio::change::{OriginOutcome, Outcome};
 use patchswarm_studio::named::{
     self, BaseChoice, Destination, Init, Listing, NamedStore, Promoted, PromotionState, Push,
 };
-use patchswarm_studio::{RepairOptions, Repaired};
-use patchswarm_trust::Origin;
+use patchswarm_studio::parse;
+use patchswarm_trust::Identity;
 use serde_json::json;
 
-use super::{finish, parse_peer, print_told, print_written};
+use super::{event, finish, print_told};
 use crate::failure::Failure;
 use crate::publish::SwarmArgs;
 use crate::release::{Bar, RecipeArgs, print_summary};
@@ -31,15 +31,25 @@ pub(crate) const WAIT: &str = "30m";
 pub(crate) struct CommonArgs {
     /// The game's settings
     #[arg(long, value_name = "FILE", default_value = Settings::FILE)]
-    pub(super) config: PathBuf,
+    config: PathBuf,
     /// Print one line of JSON, for a script
     #[arg(long)]
-    pub(crate) json: bool,
+    pub(super) json: bool,
+}
+
+/// For a command that changes the ledger in a store.
+#[derive(Debug, Args)]
+pub(crate) struct SignedArgs {
+    /// The game's publisher.key
+    #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
+    publisher_key: PathBuf,
+    #[command(flatten)]
+    pub(super) game: CommonArgs,
 }
 
 #[derive(Debug, Args)]
 pub(crate) struct InitArgs {
-    /// A folder, or s3://BUCKET/PREFIX; a site that it holds already is imported
+    /// A folder, or s3://BUCKET/PREFIX; channels that are already there are imported
     #[arg(long, value_name = "DIR_OR_URL")]
     store: Address,
     /// The game's name
@@ -50,7 +60,7 @@ pub(crate) struct InitArgs {
     url: String,
     /// Where players reach an origin; give one for each, or none and --direct for a game on a CDN alone
     #[arg(long = "origin", value_name = "HOST:PORT", num_args = 1..)]
-    #[arg(value_parser = crate::args::parse_origin)]
+    #[arg(value_parser = parse::origin)]
     origins: Vec<String>,
     /// Where the web serves the store's files with no cache, such as the bucket's own URL
     #[arg(long, value_name = "URL", value_parser = parse_direct_url)]
@@ -59,6 +69,10 @@ pub(crate) struct InitArgs {
     /// Let origins hand out tickets to anyone; an expelled peer can then return under a new key
     #[arg(long)]
     open: bool,
+    // `Settings::cdn_without_ticket` says why this is off.
+    /// Let players who cannot get a ticket, as while your login is down, update from the CDN
+    #[arg(long)]
+    cdn_without_ticket: bool,
     /// How long channels hold after each change or renewal [default: for ever]
     #[arg(long, value_name = "TIME", value_parser = patchswarm_store::parse_validity)]
     #[arg(requires = "origins")]
@@ -67,7 +81,7 @@ pub(crate) struct InitArgs {
     #[arg(long = "time-server", value_name = "URL")]
     time_servers: Vec<String>,
     // `S3Settings::instance_credentials` says why this is off.
-    /// With no other credentials, ask this cloud machine's metadata address for its role's
+    /// With no other credentials, use this cloud machine's role, from its metadata service
     #[arg(long)]
     instance_credentials: bool,
     #[command(flatten)]
@@ -76,12 +90,12 @@ pub(crate) struct InitArgs {
     #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
     publisher_key: PathBuf,
     #[command(flatten)]
-    pub(crate) common: CommonArgs,
+    common: CommonArgs,
 }
 
 #[derive(Debug, Args)]
 pub(crate) struct PushArgs {
-    /// The channel, such as live or beta; it is begun if need be
+    /// The channel, such as live or beta; it is created if needed
     #[arg(long, value_name = "CHANNEL")]
     to: String,
     /// Give the release to only this share of the channel's players; the rest keep its live one
@@ -111,11 +125,8 @@ pub(crate) struct PushArgs {
     /// How long an origin may take to fetch the release
     #[arg(long, value_name = "TIME", default_value = WAIT, value_parser = humantime::parse_duration)]
     wait: Duration,
-    /// The game's publisher.key
-    #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
-    publisher_key: PathBuf,
     #[command(flatten)]
-    pub(crate) common: CommonArgs,
+    common: SignedArgs,
 }
 
 #[derive(Debug, Args)]
@@ -128,11 +139,8 @@ pub(crate) struct RollbackArgs {
     /// The release to withdraw; the command acts on no other [default: a rollout's, the live one or, after a rollback, the same again]
     #[arg(long, value_name = "VERSION")]
     release: Option<String>,
-    /// The game's publisher.key
-    #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
-    publisher_key: PathBuf,
     #[command(flatten)]
-    pub(crate) common: CommonArgs,
+    common: SignedArgs,
 }
 
 #[derive(Debug, Args)]
@@ -146,29 +154,8 @@ pub(crate) struct PruneArgs {
     /// Only say what would be deleted
     #[arg(long)]
     dry_run: bool,
-    /// The game's publisher.key
-    #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
-    publisher_key: PathBuf,
     #[command(flatten)]
-    pub(crate) common: CommonArgs,
-}
-
-#[derive(Debug, Args)]
-pub(crate) struct RepairArgs {
-    /// A channel or a manifest of the game; leave it out for a game in a store
-    manifest: Option<PathBuf>,
-    /// The settings of a game in a store [default: patchswarm.toml]
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
-    /// The game's publisher.key
-    #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
-    publisher_key: PathBuf,
-    /// An origin at an address that the ledger lacks; may be repeated
-    #[arg(long = "peer", value_name = "KEY@ADDR", value_parser = parse_peer)]
-    peers: Vec<Origin>,
-    /// Print one line of JSON, for a script
-    #[arg(long)]
-    pub(crate) json: bool,
+    common: SignedArgs,
 }
 
 #[derive(Debug, Args)]
@@ -177,7 +164,13 @@ pub(crate) struct ListArgs {
     #[arg(long)]
     all: bool,
     #[command(flatten)]
-    pub(crate) common: CommonArgs,
+    common: CommonArgs,
+}
+
+impl SignedArgs {
+    pub(super) fn open(&self) -> Result<(NamedStore, Identity), Failure> {
+        Ok((NamedStore::open(Some(&self.game.config))?, files::read_key(&self.publisher_key)?))
+    }
 }
 
 pub(crate) fn parse_percent(text: &str) -> Result<u8, &'static str> {
@@ -186,7 +179,6 @@ pub(crate) fn parse_percent(text: &str) -> Result<u8, &'static str> {
 }
 
 pub(crate) fn init(args: &InitArgs) -> Result<(), Failure> {
-    crate::log::install_for_warnings();
     let done = named::init(&Init {
         config: args.common.config.clone(),
         publisher_key: args.publisher_key.clone(),
@@ -196,6 +188,7 @@ pub(crate) fn init(args: &InitArgs) -> Result<(), Failure> {
         direct: args.direct.clone(),
         origins: args.origins.clone(),
         open: args.open,
+        cdn_without_ticket: args.cdn_without_ticket,
         valid: args.valid,
         time_servers: args.time_servers.clone(),
         s3: S3Settings {
@@ -205,13 +198,6 @@ pub(crate) fn init(args: &InitArgs) -> Result<(), Failure> {
         service: args.service.service(&args.origins)?,
         login: args.service.login(),
     })?;
-    if args.time_servers.is_empty() && !args.origins.is_empty() {
-        tracing::warn!(
-            "there are no time servers, so each origin goes by its own clock alone; list three in `time_servers` \
-             in {}",
-            args.common.config.display()
-        );
-    }
     let (settings, shown) = (&done.settings, |path: &PathBuf| path.display().to_string());
     if args.common.json {
         return answer(json!({
@@ -230,18 +216,10 @@ pub(crate) fn init(args: &InitArgs) -> Result<(), Failure> {
 }
 
 pub(crate) fn prune(args: &PruneArgs) -> Result<(), Failure> {
-    crate::log::install_for_warnings();
-    let (&PruneArgs { keep, grace, dry_run, .. }, mut store) =
-        (args, NamedStore::open(Some(&args.common.config))?);
-    let done = named::prune(
-        &mut store,
-        named::Prune { keep, grace, dry_run },
-        &files::read_key(&args.publisher_key)?,
-    )?;
-    if args.common.json {
-        let mut event = json!(done);
-        (event["event"], event["dry_run"]) = ("pruned".into(), dry_run.into());
-        return answer(event);
+    let (&PruneArgs { keep, grace, dry_run, .. }, (mut store, key)) = (args, args.common.open()?);
+    let done = named::prune(&mut store, named::Prune { keep, grace, dry_run }, &key)?;
+    if args.common.game.json {
+        return answer(event("pruned", [json!(done), json!({ "dry_run": dry_run })]));
     }
     let [dropped, deleted] =
         if dry_run { ["to drop   ", "to delete "] } else { ["dropped   ", "deleted   "] };
@@ -254,9 +232,7 @@ pub(crate) fn prune(args: &PruneArgs) -> Result<(), Failure> {
 }
 
 pub(crate) fn push(args: PushArgs) -> Result<(), Failure> {
-    crate::log::install_for_warnings();
-    let mut store = NamedStore::open(Some(&args.common.config))?;
-    let key = files::read_key(&args.publisher_key)?;
+    let (mut store, key) = args.common.open()?;
     let usual = if args.no_base { BaseChoice::Nothing } else { BaseChoice::Usual };
     let push = Push {
         recipe: args.recipe.into_options(Some(args.version)),
@@ -278,13 +254,9 @@ pub(crate) fn push(args: PushArgs) -> Result<(), Failure> {
         named::push(&mut store, &push, &key, &|task, done, total| bar.show(task, done, total));
     drop(bar);
     let (pushed, traffic) = (pushed?, store.traffic());
-    if args.common.json {
-        let parts = [json!(pushed.summary), json!(traffic), promoted_json(&pushed.promoted)];
-        let fields = parts.iter().filter_map(serde_json::Value::as_object).flatten();
-        return answer(event(
-            "pushed",
-            fields.map(|(name, it)| (name.clone(), it.clone())).collect(),
-        ));
+    if args.common.game.json {
+        let parts = [json!(pushed.summary), json!(traffic), json!(pushed.promoted)];
+        return answer(event("pushed", parts));
     }
     print_summary(&pushed.summary, "")?;
     let (read, written) = (HumanBytes(traffic.read_bytes), HumanBytes(traffic.written_bytes));
@@ -293,12 +265,10 @@ pub(crate) fn push(args: PushArgs) -> Result<(), Failure> {
 }
 
 pub(crate) fn rollback(args: RollbackArgs) -> Result<(), Failure> {
-    crate::log::install_for_warnings();
-    let RollbackArgs { channel, reason, release, publisher_key, common } = args;
-    let (mut store, key) =
-        (NamedStore::open(Some(&common.config))?, files::read_key(&publisher_key)?);
+    let RollbackArgs { channel, reason, release, common } = args;
+    let (mut store, key) = common.open()?;
     let done = named::rollback(&mut store, &named::Rollback { channel, release, reason }, &key)?;
-    if !common.json {
+    if !common.game.json {
         let again = if done.repeated {
             ", by an earlier rollback; to go further back, give --release"
         } else {
@@ -311,36 +281,16 @@ pub(crate) fn rollback(args: RollbackArgs) -> Result<(), Failure> {
         }
         print_told(&done.announcement.told);
     } else if done.announcement.failure.is_none() {
-        answer(event("rolled_back", json!(done)))?;
+        answer(event("rolled_back", [json!(done)]))?;
     }
     finish(done.announcement.failure)
 }
 
-pub(crate) fn repair(args: RepairArgs) -> Result<(), Failure> {
-    crate::log::install_for_warnings();
-    let RepairArgs { manifest: given, config, publisher_key, peers, json } = args;
-    let Repaired { written, pending, disputed, failure } =
-        patchswarm_studio::repair(&RepairOptions { given, config, publisher_key, peers })?;
-    if !json {
-        print_written(&written);
-        lacks(&pending).try_for_each(|lack| answer(format_args!("pending    {lack}")))?;
-        let advice =
-            "names nothing, since two branches had each changed it; promote a release there";
-        disputed.iter().try_for_each(|name| answer(format_args!("channel    {name} {advice}")))?;
-    } else if failure.is_none() {
-        answer(
-            json!({ "event": "repaired", "confirmed": pending.is_empty(), "disputed": disputed }),
-        )?;
-    }
-    finish(failure)
-}
-
 pub(crate) fn list(args: &ListArgs) -> Result<(), Failure> {
-    crate::log::install_for_warnings();
     let ledger = NamedStore::open(Some(&args.common.config))?.ledger()?;
     let listing = Listing::of(&ledger, args.all);
     if args.common.json {
-        return answer(event("listed", json!(listing)));
+        return answer(event("listed", [json!(listing)]));
     }
     let mut lines = vec![format!("game       {} ({})", listing.game, listing.product)];
     lines
@@ -382,18 +332,12 @@ pub(crate) fn time(unix_ms: u64) -> String {
     humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + since).to_string()
 }
 
-/// An object of JSON with this `event` added.
-fn event(name: &str, mut fields: serde_json::Value) -> serde_json::Value {
-    fields["event"] = name.into();
-    fields
-}
-
 pub(crate) fn print_promoted(promoted: &Promoted, as_json: bool) -> Result<(), Failure> {
     let Promoted { patch, version, channel, percent, .. } = promoted;
     let share =
         if *percent < 100 { format!(", for {percent}% of its players") } else { String::new() };
     match promoted.state {
-        _ if as_json => answer(event("promoted", promoted_json(promoted))),
+        _ if as_json => answer(event("promoted", [json!(promoted)])),
         PromotionState::Live => {
             answer(format_args!("live       {patch} ({version}) on {channel}{share}"))
         }
@@ -412,13 +356,8 @@ pub(crate) fn print_promoted(promoted: &Promoted, as_json: bool) -> Result<(), F
     }
 }
 
-fn promoted_json(promoted: &Promoted) -> serde_json::Value {
-    let Promoted { patch, version, channel, percent, state, is_confirmed, .. } = promoted;
-    json!({ "patch": patch, "version": version, "channel": channel, "percent": percent, "state": state, "confirmed": is_confirmed })
-}
-
 /// A phrase for each origin that has given no receipt.
-fn lacks(receipts: &[OriginOutcome]) -> impl Iterator<Item = String> {
+pub(super) fn lacks(receipts: &[OriginOutcome]) -> impl Iterator<Item = String> {
     let lacking = receipts.iter().filter(|it| it.outcome != Outcome::Receipt);
     lacking.map(|it| format!("the origin at {} {}", it.origin.address, it.outcome))
 }

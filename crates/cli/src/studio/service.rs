@@ -25,10 +25,10 @@ pub(crate) struct SetUpArgs {
     #[arg(long, value_name = "URL", value_parser = LoginSettings::parse_keys)]
     #[arg(requires_all = ["records", "login_issuer", "login_audience"])]
     login_keys: Option<String>,
-    /// The `iss` of those tokens
+    /// The issuer (`iss`) of your login's tokens
     #[arg(long, value_name = "TEXT", requires = "login_keys")]
     login_issuer: Option<String>,
-    /// Their `aud`
+    /// The audience (`aud`) of your login's tokens
     #[arg(long, value_name = "TEXT", requires = "login_keys")]
     login_audience: Option<String>,
 }
@@ -43,7 +43,7 @@ pub(crate) struct OperatorArgs {
     operator_token: PathBuf,
     /// Print one line of JSON, for a script
     #[arg(long)]
-    pub(crate) json: bool,
+    json: bool,
 }
 
 #[derive(Debug, Args)]
@@ -82,16 +82,10 @@ struct Least(Option<f64>);
 impl SetUpArgs {
     pub(crate) fn service(&self, origins: &[String]) -> Result<Option<ServiceSettings>, Failure> {
         let Some(records) = self.records.clone() else { return Ok(None) };
-        let mut urls = self.services.clone();
-        for origin in origins.iter().filter(|_| self.services.is_empty()) {
-            let host = origin.rsplit_once(':').map_or(origin.as_str(), |it| it.0);
-            let url = ServiceSettings::parse_url(&format!(
-                "https://{host}:{}",
-                ServiceSettings::USUAL_PORT
-            ));
-            let url = url.map_err(|_| Failure::NoServiceUrl(origin.clone()))?;
-            urls.extend((!urls.contains(&url)).then_some(url));
-        }
+        let urls = match self.services.is_empty() {
+            true => ServiceSettings::usual_urls(origins).map_err(Failure::NoServiceUrl)?,
+            false => self.services.clone(),
+        };
         Ok(Some(ServiceSettings { urls, records, least_mbit: None }))
     }
 
@@ -106,7 +100,6 @@ impl SetUpArgs {
 
 impl OperatorArgs {
     fn operator(&self) -> Result<Operator, Failure> {
-        crate::log::install_for_warnings();
         Ok(Operator::new(&self.config, &self.operator_token)?)
     }
 
@@ -114,12 +107,11 @@ impl OperatorArgs {
     fn show(
         &self,
         event: &str,
-        mut reply: Value,
+        reply: Value,
         lines: impl FnOnce(&Value) -> Vec<String>,
     ) -> Result<(), Failure> {
         if self.json {
-            reply.as_object_mut().map(|it| it.insert("event".into(), event.into()));
-            return answer(reply);
+            return answer(super::event(event, [reply]));
         }
         lines(&reply).into_iter().try_for_each(answer)
     }
@@ -149,7 +141,7 @@ pub(crate) fn launch(args: &LaunchArgs) -> Result<(), Failure> {
             ),
             match it["least_mbit"].as_f64().filter(|&it| it > 0.0) {
                 Some(mbit) => format!("CDN        helps below {mbit} Mbit/s"),
-                None => "CDN        helps only if the swarm fails; no least speed is set".into(),
+                None => "CDN        helps only if the swarm fails; no minimum speed is set".into(),
             },
             format!(
                 "\n{:<12}{:>9}{:>10}{:>10}{:>12}{:>9}",

@@ -4,6 +4,8 @@ use std::fs;
 
 use crate::channels::{LIVE, origin, promote, studio, update};
 use crate::harness::{Launch, MIB};
+use crate::named::Game;
+use crate::update_faults::{can_run, under};
 use crate::updates::{assert_holds, release};
 
 #[test]
@@ -60,4 +62,34 @@ fn a_rollback_to_the_installed_release_needs_a_ticket_only_for_a_repair() {
         assert_eq!(player.count("needs_ticket"), usize::from(is_damaged));
         assert_holds(&launch, "game", "v1");
     }
+}
+
+#[test]
+fn a_game_that_is_overtaken_during_its_commit_is_not_called_unchanged() {
+    if !can_run("strace true") {
+        return;
+    }
+    let game = Game::in_a_folder();
+    game.push("1", "live");
+    let _origin = game.origin(&["live"]);
+    game.assert_gives("live", "1");
+    game.push("2", "live");
+    let (launch, version) = (&game.launch, game.launch.path("game/version"));
+    let line = format!("update {}/live.channel --install game --ask-for 5s --json", game.url);
+    // The first change to the game waits until strace is killed.
+    let hold =
+        "strace -f -o trace -e renameat2 -e inject=renameat2:delay_enter=600000000 -P version -P";
+    let hold = Vec::from_iter(hold.split(' ').chain(version.to_str()));
+    let mut player = under(&hold, &launch.command(&line));
+    let is_held = |_| {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        fs::read_to_string(launch.path("trace")).is_ok_and(|it| it.contains("renameat2("))
+    };
+    assert!((0..6000).any(is_held), "the commit never begins");
+    game.succeed(&format!("{} --sealed", game.push_line("3", "live")));
+    player.expect("superseded");
+    player.kill().end();
+    assert_holds(launch, "game", "v2");
+    let ending = player.seen.last().unwrap();
+    assert_eq!(ending["code"], 14, "{ending}");
 }

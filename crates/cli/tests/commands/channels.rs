@@ -102,7 +102,7 @@ pub(crate) fn forge(launch: &Launch, earlier: &[u8], number: u8, heir: Option<&s
     let (mut draft, channel) =
         (Draft::after(&ledger, ChangeId(rand::random())), ledger.channel(LIVE).unwrap());
     let entry = ledger.release(channel.live.unwrap()).unwrap();
-    draft.set_release(patch, ReleaseEntry { number: number.into(), ..entry.clone() });
+    draft.set_release(patch, ReleaseEntry { number: number.into(), ..entry.to_entry() });
     draft.set_channel(LIVE, ChannelState { live: Some(patch), highest_rank: 9, ..channel.clone() });
     if let Some(heir) = heir.map(|it| read_key(&launch.path(it)).unwrap()) {
         draft.hand_over(&key, heir.id()).unwrap();

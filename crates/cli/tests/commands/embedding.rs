@@ -1,4 +1,4 @@
-//! The launchers of docs/launcher.md, each built by the commands on that page, against a real
+//! The launchers of docs/guide/launchers.md, each built by the commands on that page, against a real
 //! origin. `scripts/test-embedding` builds the C library and runs these.
 
 mod node;
@@ -61,7 +61,7 @@ pub(crate) struct Launcher {
 
 /// Runs the block of commands that the guide marks with this name.
 fn follow_the_guide(name: &str, folder: &Path) -> Command {
-    let guide = fs::read_to_string(format!("{ROOT}/docs/launcher.md")).unwrap();
+    let guide = fs::read_to_string(format!("{ROOT}/docs/guide/launchers.md")).unwrap();
     let (_, block) = guide.split_once(&format!("<!-- tested: {name} -->\n```sh\n")).unwrap();
     let mut shell = Command::new("bash");
     shell.args(["-euc", block.split_once("```").unwrap().0]).current_dir(folder);
@@ -106,7 +106,7 @@ impl Launcher {
         Self { words, ..self }
     }
 
-    /// It asks for the parts in the launch's file `parts`, if there is one.
+    /// It asks for the parts in the launch's file `parts`, if there is one, and stays if there is a file `linger`.
     fn start(&self, launch: &Launch, line: &str) -> (Process, PipeWriter) {
         let (input, keyboard) = io::pipe().unwrap();
         let mut command = Command::new(&self.words[0]);
@@ -115,6 +115,7 @@ impl Launcher {
         command.envs(
             launch.has("parts").then(|| ("LAUNCHER_PARTS", files::text(&launch.read("parts")))),
         );
+        command.envs(launch.has("linger").then_some(("LAUNCHER_LINGER_S", "600")));
         (Process::spawn(command), keyboard)
     }
 
@@ -198,6 +199,25 @@ impl Launcher {
         updates::assert_holds(&launch, "game", "v2");
     }
 
+    fn assert_installs_the_next_release_only_when_it_is_told(&self) {
+        let launch = channels::studio("--open");
+        channels::promote(&launch, 1, "");
+        let _origin = channels::origin(&launch, "r1/public", "--also r2/public");
+        launch.write("linger", "");
+        let line =
+            format!("update {LIVE} {} game", publisher(&launch, "r1/public/release.manifest"));
+        let (mut run, mut keyboard) = self.start(&launch, &line);
+        run.expect_line("ready to play");
+        channels::promote(&launch, 2, "");
+        run.expect_line("downloaded");
+        updates::assert_holds(&launch, "game", "v1");
+        writeln!(keyboard, "install").unwrap();
+        run.expect_line("ready to play");
+        updates::assert_holds(&launch, "game", "v2");
+        writeln!(keyboard, "stop").unwrap();
+        run.expect_success();
+    }
+
     fn assert_preloads_only_its_parts(&self) {
         let launch = channels::studio("--open --sealed --part first=version --part hd=pak");
         let (_origin, manifest) =
@@ -250,6 +270,7 @@ fn the_c_launcher_works_from_the_archive() {
     launcher.assert_waits_for_a_yes_until_it_is_told_to_go_on();
     launcher.assert_asks_first_fetches_ahead_and_follows_a_channel();
     launcher.assert_preloads_only_its_parts();
+    launcher.assert_installs_the_next_release_only_when_it_is_told();
 
     // A write past this limit raises a signal, which ends any program that has not dealt with it.
     let limited =
@@ -264,7 +285,7 @@ fn the_c_launcher_works_from_the_archive() {
 #[ignore = "needs scripts/test-embedding"]
 fn the_node_launcher_works_from_the_archive() {
     if can("node --version", Path::new(ROOT)) {
-        let launcher = on_linux("node").run_as(&["node"], "examples/node/launcher.js");
+        let launcher = on_linux("node").run_as(&["node"], "examples/node/jobs.js");
         let mut check = Command::new("node");
         succeed(
             check

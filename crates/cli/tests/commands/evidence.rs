@@ -19,7 +19,20 @@ pub(crate) fn convict(launch: &Launch) -> (String, String) {
     (culprit, path)
 }
 
-/// The same for a new key, and the release that was made in the folder `out`.
+/// Also runs the origin until its log names the culprit. An origin lists a proof only once that is synced, and a peer
+/// that links before then gets the proof itself, with no suspension first.
+pub(crate) fn convict_and_list(launch: &Launch) -> String {
+    let (culprit, _) = convict(launch);
+    let line = "origin pub/patch.manifest patch --key pub/origin-0.key --record listing";
+    let mut origin = launch.start(line);
+    origin.expect("started");
+    let has_listed = || String::from_utf8_lossy(&launch.read("listing")).contains(r#""listed""#);
+    origin.wait_until(|_| has_listed()).expect("the origin has ended");
+    origin.terminate().expect_success();
+    culprit
+}
+
+/// Like [`convict`], for a new key, and the release that was made in the folder `out`.
 pub(crate) fn convict_in_release(launch: &Launch, out: &str, state: &str) {
     // With its ledger, which dates the block.
     let manifest =
@@ -84,7 +97,7 @@ fn a_proof_convicts_only_unaltered_and_for_its_own_patch() {
 #[test]
 fn a_kept_proof_reaches_later_arrivals_and_survives_their_restart() {
     let launch = Launch::new(MIB, "--open");
-    let (culprit, _) = convict(&launch);
+    let culprit = convict_and_list(&launch);
     let origin = launch.origin();
     let mut player = Steered::start(&launch, "--linger 1h");
     assert_eq!(player.process.expect("suspended")["culprits"][0], culprit);

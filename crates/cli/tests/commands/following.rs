@@ -372,7 +372,7 @@ fn a_hotfix_keeps_a_players_download_and_its_withdrawn_base_still_fills_a_new_or
     assert_gives(&launch, &url, "v3");
 }
 
-/// As docs/launch-day.md lays it out: one folder of objects, and a folder for each manifest.
+/// As docs/guide/without-a-store.md lays it out: one folder of objects, and a folder for each manifest.
 #[test]
 fn a_site_with_one_folder_of_objects_serves_a_hotfix_and_its_rollback() {
     let launch = Launch::new(MIB, "");

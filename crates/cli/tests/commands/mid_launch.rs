@@ -233,9 +233,8 @@ fn a_rollout_that_is_halted_in_mid_download_takes_its_player_back() {
     assert_kept_its_node(&game, "game");
 }
 
-#[test]
-fn a_seeder_fetches_a_hotfix_over_its_links_and_lets_go_of_the_release_that_it_began_with() {
-    let (game, mut origin) = launched();
+/// One that has the live release.
+fn seeder(game: &Game, options: &str) -> Process {
     let (channel, pin) = (format!("{}/live.channel", game.url), &game.pin);
     let key = game.succeed("identity --state seeder/state");
     let ticket = game.succeed(&format!(
@@ -243,20 +242,43 @@ fn a_seeder_fetches_a_hotfix_over_its_links_and_lets_go_of_the_release_that_it_b
     ));
     game.launch.write("seeder.ticket", ticket);
     let mut seeder = game.launch.start(&format!(
-        "seed --follow {channel} --store seeder --ticket seeder.ticket --publisher {pin} --record seeder.record"
+        "seed --follow {channel} --store seeder --ticket seeder.ticket --publisher {pin} --record seeder.record {options}"
     ));
     seeder.expect("matched");
-    let second = game.json("promote 2 --to live")["patch"].take();
-    seeder.wait_until(|it| it["event"] == "matched" && it["patch"] == second).unwrap();
-    game.succeed("promote 2 --to live --earlier 0");
+    seeder
+}
+
+#[test]
+fn a_seeder_fetches_a_hotfix_over_its_links_and_lets_go_of_the_release_that_it_began_with() {
+    let (game, mut origin) = launched();
+    let mut seeder = seeder(&game, "");
+    let second = game.json("promote 2 --to live --earlier 0")["patch"].take();
     origin.expect("dropped");
-    seeder.expect("dropped");
+    // The two come in either order.
+    let is_awaited = |it: &Value| {
+        it["event"] == "dropped" || (it["event"] == "matched" && it["patch"] == second)
+    };
+    (0..2).for_each(|_| _ = seeder.wait_until(is_awaited).unwrap());
 
     let mut player = update(&game, "game", &format!("{} --down-mbit 40", seeder.contact()));
     expect_version(&game, &mut player, "game", "2");
     assert!(blocks_sent_to(&game, "seeder", "game") > 0);
     assert_eq!(["origin", "seeder"].map(|it| recorded(&game, it, "up").len()), [1, 1]);
     assert!(received_bytes(&game, "seeder") < (SIZE + MIB) * 11 / 10);
+}
+
+#[test]
+fn a_refusal_that_has_ended_is_not_reported_for_a_later_release() {
+    let (game, _origin) = launched();
+    game.launch.write("shift", [0; 16]);
+    let mut seeder = seeder(&game, "--clock-shift shift --strict-clock");
+    game.launch.write("shift", [-60_000_000, 0].map(i64::to_le_bytes).as_flattened());
+    seeder.expect("refused");
+    game.launch.write("shift", [0; 16]);
+    seeder.expect("admitted");
+    let second = game.json("promote 2 --to live")["patch"].take();
+    seeder.wait_until(|it| it["event"] == "matched" && it["patch"] == second).unwrap();
+    assert!(!seeder.seen.iter().any(|it| it["event"] == "refused" && it["patch"] == second));
 }
 
 /// Stops the origin, and gives it a proof that the player `cheat` has sent a wrong block of the live release.

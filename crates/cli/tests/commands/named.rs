@@ -296,7 +296,7 @@ fn a_long_ledgers_copies_are_not_fetched_and_are_still_kept_current(game: &Game)
     (0..1000).for_each(|_| {
         draft.set_release(
             PatchId(rand::random()),
-            ReleaseEntry { version: "0".into(), ..entry.clone() },
+            ReleaseEntry { version: "0".into(), ..entry.to_entry() },
         )
     });
     let key = patchswarm_runtime::files::read_key(&game.launch.path("keys/publisher.key")).unwrap();

@@ -60,8 +60,13 @@ fn name_a_store(launch: &Launch, direct: &str) -> Vec<u8> {
     let manifest = files::read_manifest(&launch.path(MANIFEST)).unwrap();
     let mut draft = Draft::new(manifest.game().unwrap().clone(), ChangeId([1; 16]));
     let (address, url, direct) = ("store".into(), direct.into(), Some(direct.into()));
-    draft.keys_mut().store =
-        Some(NamedStore { address, url, direct, is_open: false, services: Vec::new() });
+    draft.keys_mut().store = Some(NamedStore {
+        address,
+        url,
+        direct,
+        access: patchswarm_trust::Access::Tickets,
+        services: Vec::new(),
+    });
     let key = files::read_key(&launch.path("pub2/publisher.key")).unwrap();
     let ledger = draft.sign(&key, unix_ms()).unwrap().to_bytes();
     launch.write("copy", launch.read(MANIFEST));

@@ -173,7 +173,7 @@ fn a_way_back_to_another_build_is_not_offered() {
     let [first, _, other] =
         [("1.0", "live"), ("1.1", "live"), ("2", "beta")].map(|it| patch(game.push(it.0, it.1)));
     let mut draft = Draft::after(&ledger(&game), ChangeId([1; 16]));
-    let mut entry = draft.release(first).unwrap().clone();
+    let mut entry = draft.release(first).unwrap().to_entry();
     entry.ways_back.iter_mut().for_each(|it| it.manifest = other);
     draft.set_release(first, entry);
     let key = patchswarm_runtime::files::read_key(&game.launch.path("keys/publisher.key")).unwrap();

@@ -58,6 +58,24 @@ fn an_origin_that_begins_to_follow_keeps_its_withdrawals() {
     }
 }
 
+/// Only the game's memory has the withdrawal of a release that the origin does not serve. After a kill just behind
+/// the receipt, that is so for the served release too.
+#[test]
+fn an_origin_that_begins_to_follow_keeps_its_memory_of_the_game() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    launch.copy("r1/public", "server/public");
+    let first = channels::origin(&launch, "server/public", "");
+    withdraw(&launch, 2, "r1/publisher.key");
+    drop(first);
+    let mut second = following(&launch, 1, "");
+    assert_is_told(&launch, 2);
+    second.terminate().expect_success();
+    fs::remove_dir_all(launch.path("r1/origin-0.key.state")).unwrap();
+    let _third = following(&launch, 1, "");
+    assert_is_told(&launch, 2);
+}
+
 #[test]
 fn a_culprit_outlasts_the_change_to_following_and_the_dropping_of_its_release() {
     let launch = studio("");

@@ -59,7 +59,7 @@ fn another_patchs_origin_on_the_port() {
 }
 
 /// It answers each call as RFC 8999 has it.
-fn start_an_origin_of_another_version(launch: &Launch) {
+pub(crate) fn start_an_origin_of_another_version(launch: &Launch) {
     let origin = UdpSocket::bind(("127.0.0.1", launch.port)).unwrap();
     std::thread::spawn(move || {
         let mut call = [0; 1500];

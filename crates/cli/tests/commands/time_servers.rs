@@ -197,6 +197,12 @@ fn during_an_outage_an_origin_abstains_and_players_finish_and_afterwards_it_tell
 fn a_server_whose_certificate_is_not_trusted_is_not_quoted() {
     let (Some(launch), server) = (launch(), Server::new()) else { return };
     let _server = server.start(&launch, true);
+    // The origin logs only its first failure, which must not be that nobody listens yet.
+    let listens = |_| {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        std::net::TcpStream::connect(("127.0.0.1", server.nts)).is_ok()
+    };
+    assert!((0..3000).any(listens), "chronyd does not start");
     let another = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     launch.write("another.pem", another.cert.pem());
     let mut origin = origin(&launch, &server.by_nts(), "another.pem");

@@ -55,7 +55,8 @@ fn assert_a_pause_ends_with<T>(code: i32, meanwhile: impl Fn(&Launch) -> T) {
         std::thread::sleep(Duration::from_secs(5));
 
         let _kept = meanwhile(&launch);
-        writeln!(orders, r#"{{"command":"resume"}}"#).unwrap();
+        // A paused player may have heard of a withdrawal, and ended already.
+        writeln!(orders, r#"{{"command":"resume"}}"#).ok();
         assert_eq!(player.end().0, Some(code), "{options}");
         assert_holds(&launch, "game", "v1");
     }

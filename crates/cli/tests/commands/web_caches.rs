@@ -39,7 +39,7 @@ fn bucket(launch: &Launch, pause: Duration) -> (String, Arc<AtomicUsize>) {
 
 /// The `server` block under this heading of the manual, but for where it listens.
 fn documented(heading: &str) -> String {
-    let manual = include_str!("../../../../docs/mirrors.md");
+    let manual = include_str!("../../../../docs/guide/cdn.md");
     let block = manual.split(heading).nth(1).unwrap().split("server {").nth(1).unwrap();
     let lines = block.split("\n}\n").next().unwrap().lines();
     Vec::from_iter(lines.filter(|line| !line.contains("listen "))).join("\n")

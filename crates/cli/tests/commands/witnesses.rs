@@ -10,7 +10,7 @@ use patchswarm_runtime::files;
 use patchswarm_trust::{Block, Identity, PeerId, Ticket};
 use rustix::process::Signal;
 
-use crate::evidence::{convict, convict_in_release, keep_proof};
+use crate::evidence::{convict_and_list, convict_in_release, keep_proof};
 use crate::harness::{Launch, MIB, PATIENCE};
 use crate::statements::stranger;
 use crate::update_faults::{can_run, under};
@@ -85,7 +85,7 @@ fn a_suspension_is_kept_on_a_disk_that_filled_before_the_first_start() {
         return;
     }
     let launch = Launch::new(MIB, "--open");
-    let (culprit, _) = convict(&launch);
+    let culprit = convict_and_list(&launch);
     let _origin = launch.origin();
     fs::create_dir(launch.path("disk")).unwrap();
     let script = "mount -t tmpfs -o size=2m none disk; \"$1\" identity --state disk/state > key

@@ -32,8 +32,8 @@ impl Grants {
     /// The one that held at `time`.
     pub(super) fn at(&self, time: f64) -> Grant {
         let first = Grant { at: time, total: SPEED_FIRST, each: SPEED_FIRST };
-        let after = self.0.partition_point(|grant| grant.at <= time);
-        self.0.get(after.saturating_sub(1)).copied().unwrap_or(first)
+        // It is one of the last few.
+        self.0.iter().rfind(|grant| grant.at <= time).or(self.0.front()).copied().unwrap_or(first)
     }
 
     /// The bytes that one sender was allowed between two times.

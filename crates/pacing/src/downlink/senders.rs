@@ -1,12 +1,10 @@
 //! What each link brings, and how long it has waited.
 
-use std::collections::BTreeMap;
-
 use super::ROUND_TRIP_MAX;
 use super::drops::Tally;
 use super::grants::Grants;
 use super::jitter::Jitter;
-use crate::{Loss, PACKET};
+use crate::{FlatMap, Loss, PACKET};
 
 /// Seconds over which each link's rate is averaged.
 const RATE_MEMORY: f64 = 0.25;
@@ -31,7 +29,7 @@ const SAY_MAX: f64 = 2.0;
 
 /// The links that have lately sent.
 #[derive(Debug, Default)]
-pub(super) struct Senders(BTreeMap<u64, Sender>);
+pub(super) struct Senders(FlatMap<u64, Sender>);
 
 #[derive(Debug, Default)]
 struct Sender {

@@ -4,10 +4,9 @@
 //! whose frame would end first goes next, and sends that frame whole: a block is of no use until its
 //! last byte has come, and packets that arrive together share an acknowledgement.
 
-use std::collections::BTreeSet;
-
 use super::Sent;
-use crate::{Cap, SlimMap};
+use crate::flat_set::FlatSet;
+use crate::{Cap, FlatMap};
 
 /// Steps of virtual time in a frame at the usual share.
 pub(super) const FRAME: f64 = 65_536.0;
@@ -19,12 +18,12 @@ const LATENESS: f64 = 0.012;
 
 #[derive(Debug, Default)]
 pub(super) struct FairQueue {
-    links: SlimMap<u64, Link>,
+    links: FlatMap<u64, Link>,
     /// Those with something to send, by the virtual time at which their frames end.
-    waiting: BTreeSet<(u64, u64)>,
+    waiting: FlatSet<(u64, u64)>,
     /// Those that their caps hold back meanwhile, by [`Link::rests_until`]. A seeder may have
     /// thousands, so they stay out of the search for the next turn.
-    resting: BTreeSet<(u64, u64)>,
+    resting: FlatSet<(u64, u64)>,
     virtual_now: u64,
     /// Seconds to add to [`LATENESS`].
     pub(super) overtime: f64,
@@ -38,6 +37,8 @@ struct Link {
     /// Part of that frame has left, so the rest goes before any new one.
     has_begun: bool,
     is_repairing: bool,
+    /// It is among the waiting, or the resting.
+    is_in_order: bool,
     cap: Option<Cap>,
     /// When what it has sent would have left, at its cap.
     paid_until: f64,
@@ -46,6 +47,20 @@ struct Link {
 }
 
 impl Link {
+    /// A new link starts at the present, so calling again is no way to the front.
+    fn new(start: u64) -> Self {
+        Self {
+            start,
+            cost: FRAME as u64,
+            has_begun: false,
+            is_repairing: false,
+            is_in_order: false,
+            cap: None,
+            paid_until: f64::MIN,
+            rests_until: None,
+        }
+    }
+
     /// Its place in the order.
     fn end(&self) -> u64 {
         if self.has_begun || self.is_repairing { 0 } else { self.start + self.cost }
@@ -57,6 +72,7 @@ impl FairQueue {
         let now = self.virtual_now;
         let (link, _) = self.take(id);
         link.start = link.start.max(now.saturating_sub(CATCH_UP.max(link.cost)));
+        link.is_in_order = true;
         match (link.rests_until, link.end()) {
             (Some(until), _) => self.resting.insert((until, id)),
             (None, end) => self.waiting.insert((end, id)),
@@ -76,7 +92,9 @@ impl FairQueue {
     pub(super) fn copy_terms(&self, id: u64, other: &mut Self) {
         if let Some(link) = self.links.get(&id) {
             let start = (link.start + other.virtual_now).saturating_sub(self.virtual_now);
-            other.links.insert(id, Link { start, is_repairing: false, ..*link });
+            other
+                .links
+                .insert(id, Link { start, is_repairing: false, is_in_order: false, ..*link });
         }
     }
 
@@ -114,7 +132,7 @@ impl FairQueue {
     }
 
     pub(super) fn set_cap(&mut self, id: u64, cap: Option<Cap>) {
-        self.link(id).cap = cap;
+        self.links.entry(id).or_insert_with(|| Link::new(self.virtual_now)).cap = cap;
     }
 
     pub(super) fn burst(&self, id: u64) -> usize {
@@ -129,7 +147,7 @@ impl FairQueue {
     pub(super) fn release(&mut self, now: f64) {
         while let Some(&(_, id)) = self.resting.first().filter(|it| it.0 <= sortable(now)) {
             let (link, _) = self.take(id);
-            link.rests_until = None;
+            (link.rests_until, link.is_in_order) = (None, true);
             let end = link.end();
             self.waiting.insert((end, id));
         }
@@ -141,7 +159,7 @@ impl FairQueue {
     }
 
     pub(super) fn next_release(&self, now: f64) -> Option<f64> {
-        self.resting.range((sortable(now) + 1, 0)..).next().map(|it| f64::from_bits(it.0))
+        self.resting.first_from(&(sortable(now) + 1, 0)).map(|it| f64::from_bits(it.0))
     }
 
     pub(super) fn sent(&mut self, now: f64, id: u64, sent: Sent) {
@@ -168,27 +186,16 @@ impl FairQueue {
         }
     }
 
-    /// A new link starts at the present, so calling again is no way to the front.
-    fn link(&mut self, id: u64) -> &mut Link {
-        self.links.entry(id).or_insert(Link {
-            start: self.virtual_now,
-            cost: FRAME as u64,
-            has_begun: false,
-            is_repairing: false,
-            cap: None,
-            paid_until: f64::MIN,
-            rests_until: None,
-        })
-    }
-
     /// Takes a link out of the order, and says whether it was there.
     fn take(&mut self, id: u64) -> (&mut Link, bool) {
-        let link = self.link(id);
-        let was_waiting = match (link.rests_until, link.end()) {
+        let link = self.links.entry(id).or_insert_with(|| Link::new(self.virtual_now));
+        let was_waiting = std::mem::take(&mut link.is_in_order);
+        match (link.rests_until, link.end()) {
+            _ if !was_waiting => false,
             (Some(until), _) => self.resting.remove(&(until, id)),
             (None, end) => self.waiting.remove(&(end, id)),
         };
-        (self.link(id), was_waiting)
+        (link, was_waiting)
     }
 }
 

@@ -1,6 +1,8 @@
 //! Whose turn it is in Control, or in Evidence.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
+
+use crate::flat_set::FlatSet;
 
 /// The links with something to send. Favoured ones have every other turn between them, so however
 /// many of either kind wait, those of the other kind have half of the turns.
@@ -8,7 +10,7 @@ use std::collections::{BTreeSet, VecDeque};
 pub(super) struct Turns {
     /// The usual links and the favoured, each in the order of their turns.
     rows: [VecDeque<u64>; 2],
-    queued: BTreeSet<u64>,
+    queued: FlatSet<u64>,
     /// The row that goes next.
     next: usize,
 }
@@ -20,7 +22,7 @@ impl Turns {
 
     /// Returns the row that the link was in.
     pub(super) fn sleep(&mut self, link: u64) -> Option<usize> {
-        self.queued.take(&link)?;
+        self.queued.remove(&link).then_some(())?;
         // It is nearly always the one whose turn it was, and the favoured are few.
         let place = |row: usize| Some((row, self.rows[row].iter().position(|&it| it == link)?));
         let (row, at) = place(1).or_else(|| place(0))?;

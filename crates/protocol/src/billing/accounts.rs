@@ -11,10 +11,9 @@ use lru::LruCache;
 use patchswarm_trust::{Giver, PeerId, Ticket, Voucher};
 
 use super::allowance::{allowance, proves_overdrawn, sharers, slow_gap};
-use super::books::VOUCHERS_MAX;
 use crate::context::Context;
 use crate::mesh::{Neighbour, SEEDERS_MAX};
-use crate::wire::{Filing, Finding, Message};
+use crate::wire::{Filing, Finding, Message, VOUCHERS_MAX};
 use crate::{Fault, LinkId, Role, Time};
 
 /// Five times what the attackers of a full launch have in tickets, in about 13 MB. The stalest is forgotten.

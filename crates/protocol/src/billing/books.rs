@@ -5,10 +5,7 @@ use patchswarm_trust::{PeerId, Voucher};
 
 use super::allowance::{is_overdrawn, sharers};
 use crate::context::Context;
-use crate::wire::Filing;
-
-/// Vouchers of one key. An honest player uses a few sources, and under a hundred if most of them fail.
-pub(crate) const VOUCHERS_MAX: usize = 128;
+use crate::wire::{Filing, VOUCHERS_MAX};
 
 /// Vouchers of all keys, in under 100 MB: twice what a million players leave with one bookkeeper. The stalest key
 /// is forgotten first, and starts again from what its givers file next.

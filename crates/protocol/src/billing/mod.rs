@@ -4,6 +4,18 @@
 //! source that adds them up. If they come to more than the allowance, it sends them back as evidence, and
 //! the giver slows that taker. No step needs an origin, and one that fails leaves each giver with its own count.
 //! `journal/an-allowance-for-each-ticket.md` has the designs that lost.
+//!
+//! # What this does not bound
+//!
+//! | case | why |
+//! | --- | --- |
+//! | an open patch | Keys are free, so each giver only counts by itself. That stops a launcher that loops, and no attacker. |
+//! | mirrors | They check no ticket. |
+//! | a relay between two attackers | It sees neither tickets nor blocks. Only its rate for each key bounds them, and each byte costs them one of their own uplink. |
+//! | blocks that were on their way | A giver cannot tell a crash from a pretence of one, so a key gains what each of its givers trusts it with. |
+//! | over 128 sources, with no long list of seeders | A finding holds 128 vouchers, so a key that takes evenly from `m` sources gets `m / 128` quotas. |
+//! | a hostile seeder | It can claim the lowest lots and keep no books. Givers are then left with their own counts. |
+//! | a rollback outside a game's swarm | Accounts are forgotten when the release is live again, but a hostile source can file the old vouchers anew. |
 
 mod accounts;
 mod allowance;
@@ -16,14 +28,12 @@ use patchswarm_trust::{Ledger, Manifest, Voucher};
 
 use self::accounts::Accounts;
 use self::books::Books;
-pub(crate) use self::books::VOUCHERS_MAX;
 use self::post::Post;
 pub(crate) use self::signing::Signing;
-pub(crate) use self::ways::HOPS_MAX;
 use self::ways::Ways;
 use crate::context::Context;
 use crate::mesh::Neighbour;
-use crate::wire::{Filing, Finding, Message, Way};
+use crate::wire::{Filing, Finding, HOPS_MAX, Message, Way};
 use crate::{Fault, LinkId, Role};
 
 #[derive(Default)]

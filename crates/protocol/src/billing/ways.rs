@@ -11,12 +11,8 @@ use patchswarm_trust::PeerId;
 
 use crate::context::Context;
 use crate::lots::{first_word, mix};
-use crate::wire::{Message, SHARDS, Way};
+use crate::wire::{HOPS_MAX, Message, SHARDS, Way};
 use crate::{LinkId, Role, Time};
-
-/// Three times the longest way among 8,000 seeders. The lot of a source that has gone is passed round until it
-/// seems this far away.
-pub(crate) const HOPS_MAX: u8 = 24;
 
 /// Origins have other work and are linked to many, so a way through one counts as so many hops.
 const ORIGIN_HOPS: u8 = 4;

@@ -4,6 +4,10 @@
 //! A peer is in good standing, on probation, or banned. On probation it keeps its link, and with
 //! it our keys and proofs, but we ask it for no blocks and serve it last. Both penalties lapse:
 //! only a proof shuts a peer out for good.
+//!
+//! Probation has two causes. A neighbour that stalls or sends useless blocks gets it in place of a first ban,
+//! if either of us may have no other way to an origin. And while over a quarter of new keys turn out to be
+//! culprits, every new key starts on probation.
 
 mod noise;
 mod trade;

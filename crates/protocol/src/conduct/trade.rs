@@ -7,7 +7,6 @@ use patchswarm_trust::PeerId;
 
 use super::Conduct;
 use crate::Time;
-use crate::transfer::FULL;
 
 /// A useful block pays for this many. Home downlinks are up to twenty times their uplinks.
 const TAKEN_PER_GIVEN: f64 = 32.0;
@@ -98,7 +97,8 @@ impl Conduct {
 
     /// How many blocks we have uploaded for each that we got.
     fn copies_uploaded(&self) -> f64 {
-        f64::from(self.total.taken) / (f64::from(self.total.given) + f64::from(FULL))
+        f64::from(self.total.taken)
+            / (f64::from(self.total.given) + patchswarm_coding::GENERATION_BLOCKS as f64)
     }
 
     fn count(&mut self, peer: PeerId, entry: impl Fn(&mut Trade)) {

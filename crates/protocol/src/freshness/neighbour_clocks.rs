@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use patchswarm_pacing::SlimMap;
+use patchswarm_pacing::FlatMap;
 use patchswarm_trust::TimeBounds;
 
 use crate::LinkId;
@@ -21,7 +21,7 @@ const ROUND_TRIP_LATE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct NeighbourClocks {
-    readings: SlimMap<LinkId, Reading>,
+    readings: FlatMap<LinkId, Reading>,
     alarms: Allowance,
 }
 

@@ -1,5 +1,6 @@
 //! Tag pages: fetched ahead of their key for ourselves, and cached and forwarded for children.
 
+mod filed;
 mod reads;
 mod sent;
 mod tagging;
@@ -183,6 +184,22 @@ impl Pages {
     ) {
         pages.iter().for_each(|page| self.answer_waiters(cx, page));
         self.tagging.ended(cx, generation, pages, authority);
+    }
+
+    /// A write to an origin's page file has ended, and has given back the pages that it could not write.
+    pub(crate) fn written(&mut self, cx: &Context, slots: Vec<(u32, Vec<Page>)>) {
+        for (slot, refused) in slots {
+            refused.iter().for_each(|page| self.answer_waiters(cx, page));
+            self.tagging.written(slot, refused);
+        }
+    }
+
+    /// A read of that file has ended.
+    pub(crate) fn read_back(&mut self, cx: &Context, slots: Vec<(u32, Vec<Page>)>) {
+        for (slot, pages) in slots {
+            pages.iter().for_each(|page| self.answer_waiters(cx, page));
+            self.tagging.read_back(slot, pages);
+        }
     }
 
     /// A page is a hundred times the size of the request for it, so a player serves no neighbour

@@ -191,7 +191,7 @@ impl Seals {
         let Some(key_at) = keyring.next_key_at(cx) else {
             // With nothing new to seal, a crowd of newcomers would only fill a slow line with stamps.
             let is_done =
-                |it: &Batch| !it.answers.is_empty() && cx.is_latest_serial(it.nonce.serial());
+                |it: &Batch| !it.answers.is_empty() && cx.serials.is_latest(it.nonce.serial());
             let is_idle = !self.stranded && self.batches.back().is_some_and(is_done);
             return Some(sent_at + if is_idle { cx.interval } else { cx.interval / 6 });
         };
@@ -374,7 +374,7 @@ impl Seals {
         let waiting = seals.into_iter();
         let members: Vec<_> =
             waiting.flat_map(|(link, seals)| seals.into_iter().map(move |it| (link, it))).collect();
-        let nonce = Nonce::draw(cx);
+        let nonce = Nonce::draw(&mut cx.serials, &mut cx.rng.freshness);
         let leaves: Vec<Digest> =
             [nonce.value()].into_iter().chain(members.iter().map(|&(_, seal)| seal)).collect();
         Batch {

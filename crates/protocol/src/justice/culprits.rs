@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use patchswarm_trust::{Conviction, PeerId, PeerSet, Proof};
 
-use super::Memo;
 use super::surplus::Surplus;
 use crate::context::Context;
 use crate::wire::Tally;
-use crate::{Event, LinkId, Output, Settings, Time};
+use crate::{Event, LinkId, Memo, Output, Settings, Time};
 
 /// Promise 3b lets a suspended peer back in at most 16 intervals after it first calls.
 const LAPSE_INTERVALS: f64 = 15.5;

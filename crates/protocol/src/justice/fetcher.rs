@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use patchswarm_pacing::SlimMap;
+use patchswarm_pacing::{FlatMap, SlimMap};
 
 use self::bulk::Bulk;
 use super::pool::Pool;
@@ -32,6 +32,8 @@ pub(super) const QUEUE_MAX: usize = 16_384;
 const SILENCE_INTERVALS: u32 = 6;
 
 pub(super) struct Fetcher<K> {
+    /// Most neighbours never offer anything, and get a [`Supplier`] only once they do.
+    unused: FlatMap<LinkId, ()>,
     links: SlimMap<LinkId, Supplier<K>>,
     /// Links that may have room and something to ask for.
     ready: BTreeSet<LinkId>,
@@ -84,30 +86,27 @@ struct Flight {
 
 impl<K> Default for Fetcher<K> {
     fn default() -> Self {
-        let (links, ready, flights, timers, pool) = Default::default();
-        Self { links, ready, flights, timers, pool, avoids_queues: false, is_downlink_full: false }
+        let (unused, links, ready, flights, timers, pool) = Default::default();
+        Self {
+            unused,
+            links,
+            ready,
+            flights,
+            timers,
+            pool,
+            avoids_queues: false,
+            is_downlink_full: false,
+        }
     }
 }
 
 impl<K: Copy + Ord> Fetcher<K> {
     pub(super) fn linked(&mut self, link: LinkId) {
-        let supplier = Supplier {
-            first: VecDeque::new(),
-            later: Vec::new(),
-            is_first: BTreeSet::new(),
-            owed: Vec::new(),
-            asked_at: Vec::new(),
-            crossed: BTreeSet::new(),
-            delivered: 0,
-            answers: Answers::Unasked,
-            bulk: Bulk::default(),
-            moved_at: Time::ZERO,
-            filled: None,
-        };
-        self.links.insert(link, supplier);
+        self.unused.insert(link, ());
     }
 
     pub(super) fn unlinked(&mut self, cx: &Context, link: LinkId) {
+        self.unused.remove(&link);
         for key in self.links.remove(&link).map(|it| it.owed).unwrap_or_default() {
             self.set_timer(key, cx.now);
         }
@@ -115,6 +114,9 @@ impl<K: Copy + Ord> Fetcher<K> {
 
     /// This neighbour may be asked for `key`. Says whether its queue had room.
     pub(super) fn offer(&mut self, link: LinkId, key: K, is_urgent: bool) -> bool {
+        if self.unused.remove(&link).is_some() {
+            self.links.insert(link, Supplier::new());
+        }
         let mut admits = |len| len < QUEUE_MAX && self.pool.admits(len);
         match self.links.get_mut(&link) {
             Some(it) if is_urgent && admits(it.first.len()) => {
@@ -373,10 +375,31 @@ impl<K: Copy + Ord> Fetcher<K> {
 }
 
 impl<K: Ord> Supplier<K> {
+    fn new() -> Self {
+        Self {
+            first: VecDeque::new(),
+            later: Vec::new(),
+            is_first: BTreeSet::new(),
+            owed: Vec::new(),
+            asked_at: Vec::new(),
+            crossed: BTreeSet::new(),
+            delivered: 0,
+            answers: Answers::Unasked,
+            bulk: Bulk::default(),
+            moved_at: Time::ZERO,
+            filled: None,
+        }
+    }
+
     /// Gives back the room of queues that have drained, and returns how much they hold.
     fn trim(&mut self) -> usize {
         self.first.shrink_to(2 * self.first.len());
         self.later.shrink_to(2 * self.later.len());
+        if self.first.is_empty() && self.owed.is_empty() {
+            // A tree that has been emptied keeps its root.
+            self.is_first.clear();
+            (self.owed, self.asked_at) = Default::default();
+        }
         self.first.len() + self.later.len()
     }
 

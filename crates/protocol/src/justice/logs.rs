@@ -8,17 +8,16 @@ mod gaps;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use patchswarm_pacing::SlimMap;
+use patchswarm_pacing::FlatMap;
 use patchswarm_trust::{LOG_PAGE_LEN, LogId, LogPages, LogPart, PeerId};
 
 use self::gaps::Gaps;
-use super::Memo;
 use super::fetcher::Fetcher;
 use crate::context::Context;
 use crate::freshness::Routes;
 use crate::time::Allowance;
 use crate::wire::{LIST_MAX, Message};
-use crate::{Fault, LinkId, Output, Role, Time};
+use crate::{Fault, LinkId, Memo, Output, Role, Time};
 
 /// The most entries that are sent unasked.
 const PUSHED_MAX: u32 = 8;
@@ -44,7 +43,9 @@ pub(crate) struct Logs {
     pages: LogPages,
     /// How many entries of each log we have, up to the first gap.
     lengths: BTreeMap<LogId, u32>,
-    links: SlimMap<LinkId, SlimMap<LogId, Position>>,
+    links: FlatMap<LinkId, FlatMap<LogId, Position>>,
+    /// For each page that a neighbour has asked for, where our last answer ended.
+    served: FlatMap<LinkId, BTreeMap<(LogId, u32), u32>>,
     /// A log, and the position up to which a neighbour has one of its pages.
     fetcher: Fetcher<(LogId, u32)>,
     /// For each kind of neighbour in [`NEWS_PER_INTERVAL`]: whether there is news, and its pace.
@@ -61,8 +62,6 @@ pub(crate) struct Logs {
 struct Position {
     theirs: u32,
     told: u32,
-    /// For each page that it has asked for, where our last answer ended.
-    served: BTreeMap<u32, u32>,
     /// The end of the last page that it has named beyond a gap of its own.
     beyond_gap: u32,
 }
@@ -72,9 +71,19 @@ impl Logs {
     pub(crate) fn restore(cx: &Context, memos: &[Memo]) -> (Self, Vec<PeerId>) {
         let (lengths, links, fetcher, news, spare_copies, grew_at) = Default::default();
         let pages = LogPages::new(&cx.register);
-        let (gaps, owed) = Default::default();
-        let mut logs =
-            Self { pages, lengths, links, fetcher, news, spare_copies, gaps, grew_at, owed };
+        let (served, gaps, owed) = Default::default();
+        let mut logs = Self {
+            pages,
+            lengths,
+            links,
+            served,
+            fetcher,
+            news,
+            spare_copies,
+            gaps,
+            grew_at,
+            owed,
+        };
         for memo in memos {
             if let Some(part) = memo.log() {
                 logs.add(cx, part);
@@ -112,6 +121,7 @@ impl Logs {
 
     pub(crate) fn unlinked(&mut self, cx: &Context, link: LinkId) {
         self.links.remove(&link);
+        self.served.remove(&link);
         self.gaps.told.remove(&link);
         self.fetcher.unlinked(cx, link);
     }
@@ -167,9 +177,9 @@ impl Logs {
     /// ahead of everything, and repeating them would let one neighbour fill our uplink.
     pub(crate) fn serve(&mut self, cx: &mut Context, link: LinkId, log: LogId, from: u32) {
         let Some(part) = self.pages.part(log, from) else { return };
-        let position = self.links.entry(link).or_default().entry(log).or_default();
+        let served = self.served.entry(link).or_default();
         cx.message_cost += size_of_val(&part.culprits[..]);
-        if position.served.insert(part.page(), part.end()) != Some(part.end()) {
+        if served.insert((log, part.page()), part.end()) != Some(part.end()) {
             cx.send(link, Message::Log(part));
         }
     }

@@ -8,6 +8,10 @@
 //! 5. A peer shuts out those that it has a proof against or that a log lists: [`Culprits`].
 //!
 //! If no key comes, [`Audits`], an [`AuditRelay`] and a holder's [`Reviews`] stand in for the first two steps.
+//!
+//! Evidence must not fill a slow uplink, and each kind has a share of it. A player that is about to exit stays
+//! for up to two intervals while it holds a proof or a failed block against an unlisted signer, or a block that
+//! awaits a verdict. Only the user's stop ends it at once.
 
 mod accusations;
 mod audit_relay;
@@ -19,7 +23,6 @@ mod fetcher;
 mod inquiries;
 mod log_writer;
 mod logs;
-mod memo;
 mod pool;
 mod proofs;
 mod reviews;
@@ -36,7 +39,6 @@ pub(crate) use failed_block::FailedBlock;
 pub(crate) use inquiries::Inquiries;
 pub(crate) use log_writer::LogWriter;
 pub(crate) use logs::Logs;
-pub use memo::Memo;
 pub(crate) use proofs::Proofs;
 pub(crate) use reviews::Reviews;
 pub(crate) use sketch_relay::SketchRelay;

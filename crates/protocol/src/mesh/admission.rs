@@ -9,7 +9,7 @@ use patchswarm_trust::{PeerId, Ticket};
 use super::dialling::Want;
 use super::history::Outcome;
 use super::interest::Interest;
-use super::places::Priority;
+use super::priority::Priority;
 use super::{Link, Mesh, Neighbour, listed, turn_away};
 use crate::context::Context;
 use crate::wire::{Address, CloseReason, Contact, Hello, Listed, Message};

@@ -1,15 +1,16 @@
 //! A bounded sample of the swarm's addresses.
 
 mod draws;
+mod entries;
 mod eviction;
 
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
-use patchswarm_pacing::SlimMap;
 use patchswarm_trust::PeerId;
 
+use self::entries::Entries;
 use super::gossip::Introducers;
 use super::history::{History, Outcome};
 use crate::Time;
@@ -31,13 +32,9 @@ enum Slot {
 
 type Key = (PeerId, Slot);
 
-fn keys(peer: &PeerId) -> RangeInclusive<Key> {
-    (*peer, Slot::Main)..=(*peer, Slot::Rumour)
-}
-
 #[derive(Default)]
 pub(super) struct Book {
-    entries: SlimMap<Key, Entry>,
+    entries: Entries,
     pub(super) introducers: Introducers,
 }
 
@@ -52,7 +49,7 @@ pub(super) struct Entry {
     /// An origin has named it at all, so it can reach one.
     pub(super) is_known_to_origin: bool,
     /// Whose word this is. Ourselves, once we have met it.
-    introducer: PeerId,
+    introducer: Arc<PeerId>,
     /// The introducer is neither an origin nor we ourselves, so it answers for our dials.
     is_gossip: bool,
     /// It is gossip that an origin has handed on, having charged its source for one dial.
@@ -118,13 +115,13 @@ impl Book {
 
     pub(super) fn greeted_by(&mut self, introducer: PeerId) {
         if self.introducers.len() >= ENTRIES_MAX * 2 {
-            self.introducers.retain(|peer| self.entries.values().any(|it| it.introducer == *peer));
+            self.introducers.retain(|peer| self.entries.values().any(|it| *it.introducer == *peer));
         }
         self.introducers.greeted(introducer);
     }
 
     pub(super) fn answered_from(&mut self, peer: &PeerId, address: SocketAddr) {
-        for (_, entry) in self.entries.range(keys(peer)) {
+        for entry in self.entries.of(peer) {
             self.introducers.answered(&entry.introducer, address);
         }
     }
@@ -140,7 +137,9 @@ impl Book {
         } else {
             self.insert(cx, contact, cx.id);
         }
-        self.entries.entry(key).and_modify(|it| it.history.reachable = !is_unproven);
+        if let Some(entry) = self.entries.get_mut(&key) {
+            entry.history.reachable = !is_unproven;
+        }
     }
 
     /// Another's word. Nothing replaces an address that we saw, and gossip never replaces an origin's
@@ -153,11 +152,11 @@ impl Book {
         let is_known_to_origin = cx.manifest.origin_index(&introducer).is_some();
         let is_gossip = introducer != cx.id && !is_known_to_origin;
         let mut key = (contact.peer, Slot::Main);
-        let is_better = |it: &Entry| it.introducer == cx.id || (is_gossip && !it.is_gossip);
-        let mut better = self.entries.range(keys(&contact.peer)).filter(|(_, it)| is_better(it));
-        let is_new_address = better.all(|(_, it)| it.lacks_address_of(&contact));
+        let is_better = |it: &Entry| *it.introducer == cx.id || (is_gossip && !it.is_gossip);
+        let mut better = self.entries.of(&contact.peer).iter().filter(|it| is_better(it));
+        let is_new_address = better.all(|it| it.lacks_address_of(&contact));
         if let Some(main) = self.entries.get_mut(&key).filter(|it| !it.is_gossip) {
-            let is_ours = main.introducer == cx.id;
+            let is_ours = *main.introducer == cx.id;
             let may_have_moved = main.is_doubted_by(&contact) && (is_new_address || !is_ours);
             if is_gossip && !may_have_moved {
                 return;
@@ -173,7 +172,7 @@ impl Book {
             entry.is_unasked = false;
             let has_failed = entry.is_doubted_by(&contact);
             let is_better = entry.is_gossip && is_known_to_origin;
-            if entry.introducer != cx.id
+            if *entry.introducer != cx.id
                 && (has_failed || is_better || !entry.may_dial_directly(&self.introducers))
             {
                 // An origin can name a newcomer before that has found its home. No dial could get
@@ -183,6 +182,7 @@ impl Book {
                 if has_failed && (has_new_home || is_better) && !is_gossip {
                     entry.history = History::default();
                 }
+                let introducer = introducer.into();
                 *entry = Entry { contact, introducer, is_gossip, is_prepaid: false, ..*entry };
             }
             return;
@@ -204,13 +204,13 @@ impl Book {
             near: None,
             is_only_near: false,
             is_known_to_origin,
-            introducer,
+            introducer: self.entries.share(introducer),
             is_gossip: introducer != cx.id && !is_known_to_origin,
             is_prepaid: false,
             is_unasked: false,
             calls_owed: 0,
         };
-        self.entries.insert(entry.key(), entry);
+        self.entries.insert(entry);
     }
 
     /// Nobody answers for any dial but the first, so it stands as its own introducer.
@@ -244,8 +244,8 @@ impl Book {
     /// A neighbour asks us to call a peer. It pays for that call, whoever gave us the address.
     pub(super) fn insert_stranded(&mut self, cx: &mut Context, contact: Contact, reporter: PeerId) {
         self.insert_unasked(cx, contact, reporter);
-        for (_, entry) in self.entries.range_mut(keys(&contact.peer)) {
-            let pays_later = entry.is_gossip && entry.introducer == reporter;
+        for entry in self.entries.of_mut(&contact.peer) {
+            let pays_later = entry.is_gossip && *entry.introducer == reporter;
             let direct = entry.contact.address.direct;
             let pays = |address| self.introducers.charge(&reporter, address);
             if entry.calls_owed == 0 && (pays_later || direct.is_none_or(pays)) {
@@ -265,7 +265,7 @@ impl Book {
     }
 
     fn entries_of(&mut self, peer: &PeerId) -> impl Iterator<Item = &mut Entry> {
-        self.entries.range_mut(keys(peer)).map(|(_, entry)| entry)
+        self.entries.of_mut(peer).iter_mut()
     }
 
     /// Says whether the introducer can pay for a dial that another is to make.
@@ -288,12 +288,12 @@ impl Book {
         contact.address.direct = contact.address.direct.or(direct);
         // Whoever had this address before has gone, or has come back under this id.
         if let address @ Some(_) = contact.address.direct {
-            self.entries.retain(|&other, it| other == key || it.contact.address.direct != address);
+            self.entries.retain(|it| it.key() == key || it.contact.address.direct != address);
         }
         self.insert(cx, contact, cx.id);
+        let introducer = self.entries.share(cx.id);
         if let Some(entry) = self.entries.get_mut(&key) {
-            *entry =
-                Entry { contact, introducer: cx.id, is_gossip: false, calls_owed: 0, ..*entry };
+            *entry = Entry { contact, introducer, is_gossip: false, calls_owed: 0, ..*entry };
             entry.history.reachable = reachable;
             entry.history.record(cx.now, Outcome::Linked);
         }
@@ -325,9 +325,7 @@ impl Book {
     }
 
     pub(super) fn remove(&mut self, peer: &PeerId) {
-        while let Some((&key, _)) = self.entries.range(keys(peer)).next() {
-            self.entries.remove(&key);
-        }
+        self.entries.remove_all_of(peer);
     }
 
     fn remove_all_but_main(&mut self, peer: &PeerId) {

@@ -14,7 +14,7 @@ use rand::seq::{IndexedRandom, index};
 use super::interest::Interest;
 use super::listed::{self, TOP_SEEDERS};
 use super::nearness;
-use super::places::Priority;
+use super::priority::Priority;
 use crate::context::Context;
 use crate::wire::Contact;
 use crate::{Role, Time};

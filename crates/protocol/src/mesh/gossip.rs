@@ -4,9 +4,9 @@
 //! each network that a neighbour names, our unanswered dials may cost at most three times what that
 //! neighbour has sent us. QUIC has the same limit for addresses that are not yet validated.
 
-use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
+use patchswarm_pacing::FlatMap;
 use patchswarm_trust::PeerId;
 
 use crate::wire::Contact;
@@ -17,6 +17,7 @@ pub(super) const DIAL_BYTES: u64 = 9000;
 /// What a neighbour's handshake, hello and first status cost it. That pays for one dial.
 const GREETING_BYTES: u64 = DIAL_BYTES / AMPLIFICATION_MAX;
 
+/// Bytes of unanswered dials to one network, for each byte from the neighbour that named it (RFC 9000, section 8).
 const AMPLIFICATION_MAX: u64 = 3;
 
 /// An introducer with unanswered dials to so many networks starts again from nothing.
@@ -24,12 +25,12 @@ const NETWORKS_MAX: usize = 256;
 
 /// What each neighbour that has introduced anyone has sent us, and what its word has cost.
 #[derive(Default)]
-pub(super) struct Introducers(BTreeMap<PeerId, Introducer>);
+pub(super) struct Introducers(FlatMap<PeerId, Introducer>);
 
 #[derive(Default)]
 struct Introducer {
     received_bytes: u64,
-    unanswered: BTreeMap<SocketAddr, u64>,
+    unanswered: FlatMap<SocketAddr, u64>,
 }
 
 impl Introducers {

@@ -1,6 +1,8 @@
 //! Telling a neighbour of other peers, and being told.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use patchswarm_trust::PeerId;
@@ -30,6 +32,12 @@ const UNASKED_COST: usize = 4 << 10;
 
 /// For this many intervals a peer does not name the same contact again on a link.
 const NAMED_FOR: u32 = 8;
+
+/// A tenth of a contact's size. The key is secret, so nobody can make two contacts look alike.
+fn fingerprint(contact: &Contact) -> u64 {
+    static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    KEY.hash_one(contact)
+}
 
 impl Mesh {
     pub(crate) fn asked_for_peers(&mut self, cx: &mut Context, id: LinkId) {
@@ -109,7 +117,8 @@ impl Mesh {
         let (mut seeders, mut players, mut others) = (Vec::new(), Vec::new(), 0);
         for (contact, its) in known {
             let is_foreign = !contact.seeder && its.is_foreign_to(*interest);
-            if contact.peer == *peer || is_foreign || named.iter().any(|(old, _)| *old == contact) {
+            let print = fingerprint(&contact);
+            if contact.peer == *peer || is_foreign || named.iter().any(|&(old, _)| old == print) {
                 continue;
             }
             // Players of other payloads carry keys and proofs for the asker, but have no blocks.
@@ -123,7 +132,8 @@ impl Mesh {
         players.truncate(PLAYERS_NAMED);
         let contacts = [seeders, players, near].concat();
         // A peer that is short of neighbours keeps asking, and a slow uplink may have twenty of them.
-        named.extend(contacts.iter().map(|&contact| (contact, cx.now)));
+        named.reserve_exact(contacts.len());
+        named.extend(contacts.iter().map(|contact| (fingerprint(contact), cx.now)));
         if !contacts.is_empty() {
             cx.send(to, Message::Peers(contacts));
         }

@@ -7,7 +7,7 @@ use patchswarm_trust::{PeerId, Ticket};
 
 use super::gossip::Scope;
 use super::interest::Interest;
-use super::places::Priority;
+use super::priority::Priority;
 use crate::context::Context;
 use crate::time::Allowance;
 use crate::wire::{Address, Contact, Listed};
@@ -68,8 +68,8 @@ pub(super) struct Link {
     pub(super) was_asked_for_near: bool,
     pub(super) has_introduced: bool,
     pub(super) introductions: Allowance,
-    /// Whom we have lately introduced to it, and when.
-    pub(super) named: Vec<(Contact, Time)>,
+    /// The fingerprints of the contacts that we have lately introduced to it, and when.
+    pub(super) named: Vec<(u64, Time)>,
     /// The stranded peers that we have told it of, and the pace of those that it tells us of.
     pub(super) told_of: Vec<PeerId>,
     pub(super) stranded_news: Allowance,

@@ -4,6 +4,7 @@
 //! it calls the seeders at which its ticket ranks best, and they introduce it to other players.
 //! Seeders call each other in a tree, of which only the top calls the origins.
 
+mod outage;
 mod sweep;
 
 use std::collections::BTreeMap;
@@ -16,12 +17,12 @@ use rand::RngExt;
 
 use super::dialling::{DIALS, SEEDERS_MAX, SEEDERS_WANTED, Want, period};
 use super::history::{History, Outcome, Urgency};
-use super::places::Priority;
+use super::priority::Priority;
 use super::{Link, Mesh, Needs};
 use crate::context::Context;
 use crate::time::Allowance;
 use crate::wire::{Address, CloseReason, Message};
-use crate::{LinkId, Role};
+use crate::{LinkId, Role, Time};
 
 /// The seeders that call the origins, and how many times as many each further level of the tree has.
 pub(super) const TOP_SEEDERS: usize = 128;
@@ -50,12 +51,15 @@ pub(super) struct Listed {
     /// Where a listed seeder has seen us, and the seeders of our region that this address picks.
     address: Option<IpAddr>,
     of_address: Vec<ListedSeeder>,
+    outage: outage::Outage,
 }
 
 struct Region {
     /// Best first.
     seeders: Vec<ListedSeeder>,
     round_trip: Option<Duration>,
+    /// When our seeders there were found to have fallen silent together, unless one has been heard since.
+    lost_at: Option<Time>,
 }
 
 /// Whether a peer that starts with this ticket calls no origin unless it has to.
@@ -101,7 +105,7 @@ pub(super) fn best<'a>(
 impl Listed {
     fn begin(&mut self, cx: &Context, list: &SeederList, ticket: &Ticket) {
         let priority = |key: &PeerId| Priority::of(ticket, key);
-        let region = |seeders| Region { seeders, round_trip: None };
+        let region = |seeders| Region { seeders, round_trip: None, lost_at: None };
         let Some((own, index)) = list.find(&cx.id) else {
             let ranked = list.regions().iter().map(|it| best(it, SEEDERS_MAX, priority));
             return self.regions = ranked.map(region).collect();
@@ -177,6 +181,7 @@ impl Mesh {
             self.listed.set_round_trip(peer, cx.now - at);
         }
         self.listed.record(cx, peer, Outcome::Linked);
+        self.listed.regions[region].lost_at = None;
         self.choose_region(cx);
         if cx.role == Role::Player && self.listed.ours == Some(region) {
             cx.send(id, Message::GetPeers);
@@ -221,7 +226,9 @@ impl Mesh {
             Some((round_trip.mul_f64(weight), index))
         };
         let nearest = self.listed.regions.iter().enumerate().filter_map(distance).min();
-        if let Some((_, index)) = nearest.filter(|&(_, index)| self.listed.ours != Some(index)) {
+        let chosen =
+            nearest.map(|(round_trip, index)| self.refuge(cx, round_trip).unwrap_or(index));
+        if let Some(index) = chosen.filter(|&index| self.listed.ours != Some(index)) {
             (self.listed.ours, self.listed.of_address) = (Some(index), Vec::new());
         }
         let Listed { ours, address, of_address, .. } = &mut self.listed;
@@ -238,8 +245,9 @@ impl Mesh {
     fn is_down(&self, cx: &Context, region: &Region) -> bool {
         let is_heard = |it: &ListedSeeder| self.links_to(&it.key).any(|(_, link)| link.is_live(cx));
         let mut first = region.seeders.iter().take(SILENT_MAX);
-        first.all(|it| self.is_silent(cx, it) || self.is_linked_to(it))
-            && !region.seeders.iter().any(is_heard)
+        region.lost_at.is_some()
+            || (first.all(|it| self.is_silent(cx, it) || self.is_linked_to(it))
+                && !region.seeders.iter().any(is_heard))
     }
 
     fn is_silent(&self, cx: &Context, seeder: &ListedSeeder) -> bool {
@@ -275,10 +283,9 @@ impl Mesh {
         let at_once = (SEEDERS_WANTED / listed.regions.len().max(1)).max(1);
         for (index, region) in listed.regions.iter().enumerate() {
             let ours = listed.ours.and_then(|ours| listed.regions[ours].round_trip);
-            let may_be_nearer = region
-                .round_trip
-                .zip(ours)
-                .is_none_or(|(theirs, ours)| theirs < ours.mul_f64(NEARER));
+            let may_be_nearer = region.round_trip.zip(ours).is_none_or(|(theirs, ours)| {
+                theirs < ours.mul_f64(NEARER) && self.is_down(cx, region)
+            });
             let mut first = region.seeders.iter().take(SILENT_MAX);
             if listed.ours != Some(index)
                 && may_be_nearer

@@ -1,4 +1,40 @@
 //! A mesh of bounded degree: who is let in, who is dialled, and who is let go.
+//!
+//! # Whom a peer dials
+//!
+//! | it wants | when |
+//! | --- | --- |
+//! | a few origins | always; one that has answered that it is full counts |
+//! | every origin | it is an origin, is isolated, or has no route |
+//! | a few seeders, and more while they are idle and its downlink has room | it is a source, or is downloading |
+//! | random players, more of them the more its uplink carries | it is downloading |
+//! | players in its [`region`], and those behind its router, on top of the random ones | it is downloading |
+//! | a few neighbours of any kind, for keys and evidence | it has the patch |
+//! | peers that may be [`stranded`], once each | the swarm is small |
+//! | everyone that it knows of, in turn | it is isolated, its timestamps have stopped, or its evidence gets no answer |
+//!
+//! An isolated peer dials everyone because it cannot tell whether its neighbours are honest: colluders
+//! could forward timestamps and hold back all evidence. For the same reason a peer counts as having no
+//! route while a timestamp shows log entries that no neighbour brings.
+//!
+//! # Whom a full peer keeps
+//!
+//! A neighbour's idle time grows while its link is unused, and reconnecting does not reset it. The first
+//! rule that applies closes a link for the newcomer, who is otherwise turned away.
+//!
+//! 1. A link that we dialled, or one to an origin, replaces the idlest. An origin favours seeders likewise.
+//! 2. A caller replaces the idlest link if that has been idle for over twice as long as the caller.
+//! 3. At a source, a caller that has not been idle replaces the idlest link of a worse [`priority`].
+//! 4. Now and then such a caller replaces the idlest link anyway, so that a full swarm still takes newcomers.
+//!
+//! No caller replaces a link that we dialled, so callers cannot surround us. Isolated callers have slots
+//! of their own, since we may be their only way to an origin.
+//!
+//! # Whose addresses count
+//!
+//! An origin's word replaces a neighbour's, but never the reverse: if the origin's address has failed, both
+//! are kept and dialled. Half of the draws from the address book choose an introducer first, so attackers
+//! gain little by naming many. A private address is never taken from a public neighbour.
 
 mod admission;
 mod book;
@@ -17,6 +53,7 @@ mod near_contacts;
 mod nearness;
 mod origins;
 mod places;
+mod priority;
 mod public_address;
 mod region;
 mod stranded;

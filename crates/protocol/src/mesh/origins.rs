@@ -143,7 +143,7 @@ impl Mesh {
         self.origins.keep_up(cx);
         let is_alone = self.count() == 0;
         let is_let_down = self.origins.spared_until.is_some() && needs.first_stamp;
-        if is_let_down && Some(cx.now) < self.origins.spared_until {
+        if (is_let_down && Some(cx.now) < self.origins.spared_until) || self.is_moving(cx) {
             return None;
         }
         let urgent = cx.role == Role::Origin

@@ -1,14 +1,13 @@
 //! Who gets a place when there are more callers than places.
 //!
 //! A few hundred tickets can call every seeder of a launch, however large it is. So a place must be
-//! used to be kept, and at a source each ticket has a [`Priority`], which is good at only a few of them.
+//! used to be kept, and at a source each ticket has a [priority](super::priority), which is good at only a few of them.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
-use std::net::IpAddr;
 use std::time::Duration;
 
-use patchswarm_trust::{PeerId, Ticket};
+use patchswarm_trust::PeerId;
 use rand::RngExt;
 
 use super::dialling::LOW_LIMIT;
@@ -16,7 +15,6 @@ use super::history::Outcome;
 use super::{Link, Mesh};
 use crate::conduct::TAKERS;
 use crate::context::Context;
-use crate::lots::{self, first_word};
 use crate::time::Allowance;
 use crate::wire::CloseReason;
 use crate::{LinkId, Role, Time};
@@ -56,41 +54,6 @@ const IDLE_GRACE: Duration = Duration::from_secs(2);
 /// many. When a crowd is convicted each takes the log and proofs from it, and if they fill its line, the
 /// tag pages come late that the whole swarm needs to catch the next culprits.
 const ORIGIN_PLAYERS: (u64, usize) = (250_000, 64);
-
-/// A ticket's claim to a place at one source. The lowest is the best.
-///
-/// It follows from the ticket's signature, which its holder can neither choose nor foresee. Origins
-/// introduce each player to the seeders at which it ranks best, so attackers who call all the
-/// seeders outrank the honest players at each with only their share of the tickets.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Priority(u64);
-
-impl Priority {
-    /// That of a ticket which its holder signed.
-    pub(super) const LAST: Self = Self(u64::MAX);
-
-    /// An origin works this out for thousands of seeders at each call, so it is only SplitMix64.
-    pub(super) fn of(ticket: &Ticket, source: &PeerId) -> Self {
-        Self::mix(first_word(&ticket.signature.0), source)
-    }
-
-    /// The same for all who share an IPv4 address, or an IPv6 network.
-    pub(super) fn of_address(address: IpAddr, source: &PeerId) -> Self {
-        match address.to_canonical() {
-            IpAddr::V4(ip) => Self::mix(ip.to_bits().into(), source),
-            IpAddr::V6(ip) => Self::mix((ip.to_bits() >> 64) as u64, source),
-        }
-    }
-
-    fn mix(word: u64, source: &PeerId) -> Self {
-        Self(lots::mix(word ^ first_word(&source.0)))
-    }
-
-    /// The part of all tickets that have a better one.
-    pub(super) fn rank(self) -> f64 {
-        self.0 as f64 / u64::MAX as f64
-    }
-}
 
 impl Role {
     /// The most neighbours of a player whose line has proved to be worth many.
@@ -185,7 +148,8 @@ impl Mesh {
     /// How many more players an origin has the uplink for, or how many too many it has. There is no such
     /// limit while it has places for all who have called, since a small swarm relies on that.
     fn places_for_players(&self, cx: &Context) -> Option<isize> {
-        let speed = cx.uplink_speed.filter(|_| self.directory.len() > self.places)?;
+        let is_large = cx.role == Role::Origin && self.directory.len() > self.places;
+        let speed = cx.uplink_speed.filter(|_| is_large)?;
         let most = ORIGIN_PLAYERS.1.max((speed / ORIGIN_PLAYERS.0) as usize);
         Some(most as isize - self.may_give_way(cx, None).count() as isize)
     }

@@ -67,9 +67,7 @@ impl Node {
                 self.on_compared(link, (signer, salt), chunk)
             }
             Done::Convicted { link, conviction: None } => cx.blame(link, Fault::Forgery),
-            Done::Convicted { link, conviction: Some(conviction) } => {
-                self.expel(conviction, None, Some(link));
-            }
+            Done::Convicted { link, conviction: Some(it) } => self.expel(it, None, Some(link)),
             Done::Blended(made, recipe) => self.auditing.ours.blended(cx, recipe, made),
             Done::Reviewed(id, review) => self.on_reviewed(id, review),
             Done::Refuted(link, generation, refuted) => self.on_refuted(link, generation, refuted),
@@ -78,6 +76,8 @@ impl Node {
                 self.on_verified(link, accused, conviction)
             }
             Done::Tagged { generation, pages } => self.on_tagged(generation, pages),
+            Done::PagesWritten(slots) => self.pages.written(&self.cx, slots),
+            Done::PagesRead(slots) => self.pages.read_back(&self.cx, slots),
         }
         self.act_on_consequences();
         self.update_backup();

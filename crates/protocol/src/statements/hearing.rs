@@ -12,7 +12,6 @@ use std::time::Duration;
 use patchswarm_trust::{Digest, Manifest, Origin, PeerId};
 use rand::RngExt;
 
-pub use self::verdict::Cleared;
 use super::calls::{Calls, Target};
 use super::says::DIAL_TIME;
 use super::{Act, Exchange, Order, Shared, Statements, Why};

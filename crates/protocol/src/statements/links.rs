@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use patchswarm_pacing::SlimMap;
+use patchswarm_pacing::FlatMap;
 use patchswarm_trust::{LedgerHead, PeerId, Statement};
 
 use super::spread::{Fetched, Spread};
@@ -24,7 +24,7 @@ const FORGERS_MAX: usize = 1024;
 /// The open links, strangers' too.
 #[derive(Default)]
 pub(super) struct Links {
-    all: SlimMap<LinkId, Link>,
+    all: FlatMap<LinkId, Link>,
     /// Those to origins. A source has too many others to search.
     origins: BTreeSet<LinkId>,
     pub(super) spread: Spread,

@@ -5,7 +5,7 @@
 //!
 //! | file | its job |
 //! | --- | --- |
-//! | `answers` | the table of what each answer means, from each source |
+//! | `statements_io::answers` | the table of what each answer means, from each source |
 //! | `hearing` | one question: whose say it waits for, and how it ends |
 //! | `calls`, `places` | when peers are dialled for it, and when files and URLs are read |
 //! | `ledger` | which ledger we hold, and what that forbids |
@@ -16,11 +16,13 @@
 //! | `withdrawn` | all that a node still does once it holds a withdrawal |
 //!
 //! Every [`Node`](crate::Node) has this machine for each of its releases. One who runs no node drives it alone.
+//!
+//! A question before a commit counts only a challenge that was drawn after it. One before a save also counts a
+//! recent one, so a save in a normal launch waits for nothing. A player starts calling silent origins shortly
+//! before its download ends, so that one that is down seldom delays the save.
 
-mod answers;
 mod calls;
 mod hearing;
-mod io;
 mod ledger;
 mod links;
 mod places;
@@ -36,25 +38,23 @@ use patchswarm_trust::{Ledger, Manifest, Origin, PeerId, Stamp, Statement, State
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
-pub use self::answers::{Answer, Meaning, Place, Reading};
-pub use self::hearing::{Cleared, former_place};
+pub use self::hearing::former_place;
 use self::hearing::{Hearing, Purpose};
-pub use self::io::{Act, Exchange, Heard, Order, Superseded, Why};
 use self::ledger::{Candidate, Ledgers};
 use self::links::Links;
 use self::places::Places;
 pub(crate) use self::releases::Releases;
 use self::says::Says;
 use self::withdrawn::Withdrawn;
+use crate::statements_io::SLEEP;
+pub use crate::statements_io::{
+    Act, Answer, Cleared, Exchange, Heard, Meaning, Order, Place, Reading, Superseded, Why,
+};
 use crate::wire::Contact;
 use crate::{ClockPolicy, Event, Input, LinkId, Now, Output, Role, Time};
 
 /// Timeouts are looked at this often while a question is open, and otherwise this often.
 const TICKS: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(250));
-
-/// After so long without an input, by either clock, the machine has slept and trusts nothing that
-/// it had heard. A system's sleep may stop the monotonic clock, but not the wall clock.
-const SLEEP: Duration = Duration::from_secs(2);
 
 /// How many of the peers that it was started with are called.
 const CONTACTS_MAX: usize = 16;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use patchswarm_trust::{LedgerMark, PeerId, Stamp};
 
 use super::Shared;
-use super::answers::read_stamp;
+use crate::statements_io::read_stamp;
 use crate::{OriginTime, Time};
 
 /// About the time that a dial takes to fail.

@@ -124,6 +124,7 @@ impl Store {
         Self {
             identity: self.identity.clone(),
             disk: self.disk.over(self.disk.homes.moved_to(catalogue, homes)),
+            page_file: self.page_file.clone(),
             private: self.private.extended_to(&manifest),
             source_tags: self.source_tags.extended_to(manifest.layout().generations()),
             batches: Default::default(),

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS};
 use patchswarm_trust::{
-    Audit, AuditId, Conviction, Disclosed, Excerpt, Grounds, MacKey, Page, PageKey, PeerId, Print,
-    Proof, Quote, Review, SignedHeader, Sketch, Ticket,
+    Audit, AuditId, Conviction, Disclosed, Excerpt, Grounds, MacKey, Page, PageId, PageKey, PeerId,
+    Print, Proof, Quote, Review, SignedHeader, Sketch, Ticket,
 };
 
 use super::{
@@ -76,6 +76,10 @@ pub(crate) enum Task {
     Verify { link: LinkId, proof: Proof, is_listed: bool },
     /// Issue a generation's tag pages, several keys to one read.
     Tag { generation: u32, keys: Vec<Arc<PageKey>> },
+    /// Write tag pages to these slots of the page file.
+    WritePages(Vec<(u32, Vec<Page>)>),
+    /// Read these slots of the page file, each of which should begin with this page.
+    ReadPages(Vec<(u32, PageId)>),
 }
 
 /// Why a block is judged.
@@ -166,6 +170,10 @@ pub(crate) enum Done {
         generation: u32,
         pages: Vec<Page>,
     },
+    /// Each slot, with the pages that the disk did not take.
+    PagesWritten(Vec<(u32, Vec<Page>)>),
+    /// Each slot, with its pages unless it has rotted.
+    PagesRead(Vec<(u32, Vec<Page>)>),
 }
 
 impl Job {
@@ -190,8 +198,9 @@ impl Job {
             | Task::Compare { .. }
             | Task::Blend(_)
             | Task::Review { .. }
+            | Task::ReadPages(_)
             | Task::Salvage { .. } => 1,
-            Task::Tag { .. } => 2,
+            Task::Tag { .. } | Task::WritePages(_) => 2,
             Task::Mix(_) | Task::Verify { .. } => 3,
             Task::Solve { .. } | Task::Recall { .. } | Task::Import { .. } => 4,
             Task::Resume { .. }
@@ -217,10 +226,15 @@ impl Job {
 
     /// Whether it may read or write the patch. Verifying a proof takes only the manifest.
     pub fn uses_the_patch(&self) -> bool {
-        !matches!(*self.0, Task::Verify { .. })
+        !matches!(*self.0, Task::Verify { .. }) && !self.uses_the_page_file()
     }
 
-    /// Whether it may have to wait for the disk to take a write.
+    pub(crate) fn uses_the_page_file(&self) -> bool {
+        matches!(*self.0, Task::WritePages(_) | Task::ReadPages(_))
+    }
+
+    /// Whether it may have to wait for the disk to take a write. The page file's reads go with its writes, so that
+    /// they wait neither for tagging nor for a patch whose reads hang.
     pub fn writes(&self) -> bool {
         matches!(
             *self.0,
@@ -232,7 +246,7 @@ impl Job {
                 | Task::Solve { .. }
                 | Task::Import { .. }
                 | Task::Salvage { .. }
-        )
+        ) || self.uses_the_page_file()
     }
 
     /// Whether it only takes in one block, which costs little more than waking a thread.
@@ -267,7 +281,10 @@ impl Store {
                 Done::Imported { generation: generation.index(), blocks }
             }
             Task::Vacate { generation, blocks } => self.vacate(generation, blocks, scratch)?,
-            Task::Relabel(generations) => self.relabel(&generations),
+            Task::Relabel(generations) => {
+                self.relabel(&generations);
+                Done::Relabelled
+            }
             Task::Mix(order) => {
                 let mixed = self.mix(&order, scratch)?;
                 Done::Mixed(order, mixed)
@@ -293,12 +310,7 @@ impl Store {
             Task::Compare { link, signer, sketch } => {
                 self.compare(link, signer, &sketch, scratch)?
             }
-            Task::Convict { link, excerpt } => match self.load(excerpt.generation, scratch)? {
-                Some(bytes) => {
-                    Done::Convicted { link, conviction: excerpt.convict(&self.manifest, bytes) }
-                }
-                None => Done::Damaged { generation: excerpt.generation },
-            },
+            Task::Convict { link, excerpt } => self.convict(link, excerpt, scratch)?,
             Task::Blend(recipe) => Done::Blended(self.blend(&recipe, scratch)?, recipe),
             Task::Review { id, audit } => Done::Reviewed(id, self.review(&audit, scratch)?),
             Task::Refute { link, quote, blocks } => {
@@ -312,8 +324,19 @@ impl Store {
             Task::Tag { generation, keys } => {
                 Done::Tagged { generation, pages: self.tag(generation, &keys, scratch)? }
             }
+            Task::WritePages(slots) => Done::PagesWritten(self.write_pages(slots)),
+            Task::ReadPages(slots) => Done::PagesRead(self.read_pages(slots)),
         };
         Ok(Outcome(Box::new(done), job.1, is_a_trial))
+    }
+
+    fn convict(&self, link: LinkId, excerpt: Excerpt, scratch: &mut Scratch) -> io::Result<Done> {
+        Ok(match self.load(excerpt.generation, scratch)? {
+            Some(bytes) => {
+                Done::Convicted { link, conviction: excerpt.convict(&self.manifest, bytes) }
+            }
+            None => Done::Damaged { generation: excerpt.generation },
+        })
     }
 
     fn screen(&self, screening: Screening, scratch: &mut Scratch) -> io::Result<Done> {

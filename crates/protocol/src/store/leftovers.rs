@@ -13,7 +13,7 @@ use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, encode};
 use patchswarm_trust::{BatchSignature, Block, Digest, Manifest, PeerId, SignedHeader, Ticket};
 
 use super::homes::Site;
-use super::{Disk, Done, Scratch, Store, sized};
+use super::{Disk, Scratch, Store, sized};
 
 /// Enough to tell a slot that has been rewritten, lost or damaged since it was labelled.
 const CHECK_LEN: usize = 8;
@@ -78,7 +78,7 @@ impl Store {
     }
 
     /// Blocks stay in their slots when an object changes its home, and the next run looks for their labels in the new one.
-    pub(super) fn relabel(&self, generations: &[u32]) -> Done {
+    pub(super) fn relabel(&self, generations: &[u32]) {
         for &generation in generations {
             let former = self.disk.homes.formerly_of(generation).and_then(Labels::of);
             let Some((from, to)) =
@@ -91,7 +91,6 @@ impl Store {
                 to.write(slot, &from.with_tail(slot, &head));
             }
         }
-        Done::Relabelled
     }
 
     fn write_label(&self, generation: u32, slot: u8, label: &[u8; LABEL_LEN]) {
@@ -242,7 +241,7 @@ impl<'a> Labels<'a> {
 }
 
 /// Where the other contents begin in the file of a release that has so many generations.
-pub(super) fn end_of_labels(generations: u32) -> u64 {
+pub fn end_of_labels(generations: u32) -> u64 {
     slot_number(generations, 0) * LABEL_LEN as u64
 }
 

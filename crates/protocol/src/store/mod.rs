@@ -12,13 +12,14 @@ mod homes;
 mod job;
 mod leftovers;
 mod mix;
+mod page_file;
 mod screen;
 mod sealed;
 mod solve;
 mod source;
 
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use patchswarm_trust::{Catalogue, Identity, Manifest, PrivateMac, VerifiedBatches};
 use rand::CryptoRng;
@@ -33,10 +34,11 @@ pub use homes::Home;
 pub(crate) use job::{Done, Source, Task};
 pub use job::{Job, Outcome};
 pub(crate) use leftovers::Leftover;
-pub use leftovers::{LABEL_LEN, label_bytes};
+pub use leftovers::{LABEL_LEN, end_of_labels, label_bytes};
 pub(crate) use mix::{Inputs, Mixed, Order};
+pub(crate) use page_file::SLOT_PAGES;
 pub(crate) use screen::Screening;
-pub(crate) use sealed::{Arrived, Cover, Held, Nonce, Place, Sealed};
+pub(crate) use sealed::{Arrived, Cover, Held, Nonce, Place, Sealed, Serials};
 pub(crate) use solve::{Haste, Solved};
 pub(crate) use source::Judgement;
 
@@ -67,6 +69,7 @@ pub struct Store {
     manifest: Arc<Manifest>,
     identity: Identity,
     disk: Overlaid,
+    page_file: OnceLock<Arc<dyn Disk>>,
 
     /// Never leaves this process, so what passes under it needs no delay and no stamp.
     private: PrivateMac,
@@ -101,6 +104,7 @@ impl Store {
             manifest,
             identity,
             disk,
+            page_file: OnceLock::new(),
             private,
             source_tags,
             batches: VerifiedBatches::default(),

@@ -19,10 +19,39 @@ use patchswarm_trust::{
     Block, ChainId, Digest, Fresh, MacKey, Manifest, NoncePath, PeerId, SignedHeader, Stamp,
     Ticket, VerifiedBatches, VerifyError,
 };
-use rand::RngExt;
+use rand::{CryptoRng, RngExt};
 
 use crate::Arrival;
-use crate::context::Context;
+
+/// Orders a node's arrivals, nonces and keys among themselves. Freshness rests on this, and not on a clock.
+#[derive(Default)]
+pub(crate) struct Serials {
+    last: u64,
+    last_freshness: u64,
+}
+
+impl Serials {
+    pub(crate) fn next(&mut self) -> u64 {
+        self.last += 1;
+        self.last
+    }
+
+    /// The serial for a nonce or a key.
+    pub(crate) fn next_freshness(&mut self) -> u64 {
+        self.last_freshness = self.next();
+        self.last_freshness
+    }
+
+    /// The serial of the latest nonce or key.
+    pub(crate) fn last_freshness(&self) -> u64 {
+        self.last_freshness
+    }
+
+    /// Whether no block, nonce or key has come after this one.
+    pub(crate) fn is_latest(&self, serial: u64) -> bool {
+        self.last == serial
+    }
+}
 
 /// A block whose last byte is here. Its signature has not been verified yet.
 pub(crate) struct Arrived {
@@ -68,8 +97,8 @@ pub(crate) struct Sealed {
 }
 
 impl Arrived {
-    pub(crate) fn now(cx: &mut Context, block: Block) -> Self {
-        Self { arrival: cx.next_serial(), block }
+    pub(crate) fn now(serials: &mut Serials, block: Block) -> Self {
+        Self { arrival: serials.next(), block }
     }
 
     pub(crate) fn arrival(&self) -> Arrival {
@@ -97,8 +126,8 @@ impl Arrived {
 
 impl Held {
     /// A block from an earlier run, whose signature has just been verified again.
-    pub(crate) fn leftover(cx: &mut Context, header: SignedHeader, place: Place) -> Self {
-        Self { arrival: cx.next_serial(), header, is_leftover: true, place }
+    pub(crate) fn leftover(serials: &mut Serials, header: SignedHeader, place: Place) -> Self {
+        Self { arrival: serials.next(), header, is_leftover: true, place }
     }
 
     /// Such a block can fail, or be cleared, but is never mixed.
@@ -116,8 +145,8 @@ impl Held {
 }
 
 impl Nonce {
-    pub(crate) fn draw(cx: &mut Context) -> Self {
-        Self { serial: cx.next_freshness(), value: Digest(cx.rng.freshness.random()) }
+    pub(crate) fn draw(serials: &mut Serials, rng: &mut impl CryptoRng) -> Self {
+        Self { serial: serials.next_freshness(), value: Digest(rng.random()) }
     }
 
     pub(crate) fn value(&self) -> Digest {

@@ -5,8 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::gate::SPARES_MAX;
-use super::{BUDGET_MIB, PATHS_MIB};
+use super::{BUDGET_MIB, PATHS_MIB, SPARES_MAX};
 use crate::context::Context;
 use crate::store::{Held, Place, Task};
 use crate::{Arrival, Stored};

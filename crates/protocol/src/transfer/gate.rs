@@ -1,23 +1,25 @@
 //! The quarantine: every signed block waits here for a verdict, and leaves by one.
 
+mod hash;
+mod leftovers;
+mod shelf;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use patchswarm_trust::{Block, PeerId, Ticket};
 
-use super::hash_gate::HashGate;
+use self::hash::HashGate;
+pub(super) use self::hash::Turn;
+use self::shelf::Shelf;
 use super::partial::Waiting;
 use super::recent::Recent;
-use super::shelf::Shelf;
-use super::{BUDGET_MIB, FULL, Inventory};
+use super::{BUDGET_MIB, FULL, Inventory, SPARES_MAX};
 use crate::conduct::UPLINK_PER_UNREQUESTED;
 use crate::context::Context;
 use crate::justice::FailedBlock;
 use crate::store::{Arrived, Held, Place, Source, Task};
 use crate::{Arrival, Event, Fault, Kept, LinkId, Time, Unjudged, Verdict};
-
-/// A block that nobody asked for is kept only while there are fewer spares than this.
-pub(super) const SPARES_MAX: usize = 3 * FULL as usize;
 
 /// Spares beyond these take their room from the blocks that we may ask for.
 const SPARES_FREE: usize = 2 * FULL as usize;
@@ -140,7 +142,7 @@ impl Gate {
         inventory: &mut Inventory,
     ) -> bool {
         let (generation, coefficients) = (block.generation, block.coefficients);
-        let arrived = Arrived::now(cx, block);
+        let arrived = Arrived::now(&mut cx.serials, block);
         let arrival = arrived.arrival();
         self.last_block_at = Some(cx.now);
         let welcome = asked && self.hash.admits(generation, &signer);
@@ -224,7 +226,7 @@ impl Gate {
             _ => self.keep_spare(cx, waiting, inventory),
         }
         // A seal or a key may have come while it was being written.
-        self.stirred |= cx.last_freshness > arrival || checks_early;
+        self.stirred |= cx.serials.last_freshness() > arrival || checks_early;
     }
 
     pub(super) fn keep_spare(&mut self, cx: &mut Context, waiting: Waiting, inventory: &Inventory) {

@@ -13,6 +13,9 @@ use crate::justice::FailedBlock;
 use crate::store::{Finding, Held, Place, Task, Trial};
 use crate::{Arrival, Event, Time, Unjudged, Verdict};
 
+/// The pages that one block wants, as a rule.
+const LATEST_COMPARED: usize = 3;
+
 impl Gate {
     /// The pages that waiting blocks need now, and those that they will need at the next key.
     ///
@@ -23,28 +26,33 @@ impl Gate {
         inventory: &Inventory,
         keyring: &Keyring,
     ) -> BTreeSet<PageId> {
-        let mut wanted = BTreeSet::new();
+        // Blocks of one generation come together, and mostly want the same few pages.
+        let mut wanted = Vec::new();
+        let mut want = |id| {
+            if !wanted.iter().rev().take(LATEST_COMPARED).any(|it| *it == id) {
+                wanted.push(id);
+            }
+        };
+        let keys = keyring.newest_keys().map(|it| (it, Some(it.mac.chain()) == keyring.primary()));
+        let keys = Vec::from_iter(keys);
         let coming = keyring.coming(cx);
         let slotted = inventory.open.values().flat_map(|partial| partial.waiting());
         for waiting in slotted.chain(&self.spares).filter(|waiting| !waiting.on_trial) {
             let generation = waiting.held.header().generation();
             let overdue = cx.now - waiting.since > cx.interval * 9 / 8;
             let mut released = false;
-            for key in keyring
-                .newest_keys()
-                .filter(|key| overdue || Some(key.mac.chain()) == keyring.primary())
-            {
+            for &(key, _) in keys.iter().filter(|(_, is_primary)| overdue || *is_primary) {
                 let fresh = keyring.cover(&waiting.held, &key.mac).is_some();
                 released |= fresh;
                 if fresh || key.serial > waiting.tried {
-                    wanted.insert(page_for(key, generation));
+                    want(page_for(key, generation));
                 }
             }
             for &(chain, index) in coming.iter().flatten().filter(|_| !released) {
-                wanted.insert(PageId { chain, index, generation });
+                want(PageId { chain, index, generation });
             }
         }
-        wanted
+        wanted.into_iter().collect()
     }
 
     /// Tries every block that a key can say something new about.
@@ -63,6 +71,8 @@ impl Gate {
             return;
         }
         let mut jobs: BTreeMap<PageId, (&Learned, Vec<Trial>)> = BTreeMap::new();
+        // The keys that have a page for the last block's generation.
+        let (mut looked_up, mut usable) = (None, Vec::new());
         let unlocked = inventory.open.values_mut().filter(|partial| !partial.locked);
         let slotted = unlocked.flat_map(|partial| partial.waiting_mut());
         for waiting in slotted.chain(&mut self.spares).filter(|waiting| !waiting.on_trial) {
@@ -70,11 +80,16 @@ impl Gate {
                 continue;
             }
             let generation = waiting.held.header().generation();
-            let usable =
-                keyring.keys().filter(|key| pages.get(&page_for(key, generation)).is_some());
+            if looked_up.replace(generation) != Some(generation) {
+                usable.clear();
+                usable.extend(
+                    keyring.keys().filter(|it| pages.get(&page_for(it, generation)).is_some()),
+                );
+            }
             let fresh = |key: &Learned| keyring.cover(&waiting.held, &key.mac).filter(|_| release);
             let telling = usable
-                .map(|key| (key, fresh(key)))
+                .iter()
+                .map(|&key| (key, fresh(key)))
                 .filter(|(key, fresh)| fresh.is_some() || key.serial > waiting.tried);
             let Some((key, fresh)) =
                 telling.max_by_key(|(key, fresh)| (fresh.is_some(), key.serial))

@@ -6,9 +6,7 @@
 use super::Inventory;
 use crate::Time;
 use crate::context::Context;
-
-/// The most generations that one plea names.
-pub(crate) const WANTED_MAX: usize = 16;
+use crate::wire::WANTED_MAX;
 
 /// A plea costs others a download, so it waits until nothing has been decoded for so many intervals.
 const PLEA_INTERVALS: u32 = 8;

@@ -333,7 +333,7 @@ impl Upload {
                     found = weights.len() as u8;
                     let date = cx.manifest.date();
                     let order = Order { link, generation, epoch, date, inputs, weights };
-                    outlet.planned = (found > 0).then_some(order);
+                    outlet.planned = (found > 0).then(|| Box::new(order));
                 }
                 Stock::Busy => {
                     self.stirred.insert(link);

@@ -11,10 +11,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::FULL;
+use crate::wire::WARM_MAX;
 use crate::{LinkId, Time};
-
-/// Few enough for a small cache to hold them all: 64 MiB at the largest default block length.
-pub(crate) const WARM_MAX: usize = 8;
 
 /// A generation is kept for its first asker until it has gone unused for this long. Everyone who
 /// starts it will want all of it, so sharing it at once would spend a scarce uplink on copies.

@@ -4,7 +4,6 @@ use patchswarm_trust::{LOG_PAGE_LEN, Manifest, PeerId, Review};
 
 use super::framing::{HEADER_MAX, PAGE_MAX};
 use super::{LEDGER_PART_LEN, Message, REVIEWS_MAX};
-use crate::Role;
 
 /// What a message costs besides its own bytes: a packet's headers, and our time.
 const MESSAGE_COST: usize = 64;
@@ -12,6 +11,9 @@ const MESSAGE_COST: usize = 64;
 /// Room for a stamp with a long path, and for an answer to a survey.
 const STAMP_MAX: usize = 2048;
 const ANSWER_MAX: usize = 384;
+
+/// The most answers to one survey that a seeder forwards.
+pub(crate) const SEEDERS_ANSWERS_MAX: usize = 512;
 
 impl Message {
     /// The bytes that this takes from its sender's budget. A block must have been asked for.
@@ -31,7 +33,7 @@ impl Message {
             Self::GetPages { generations, .. } => generations.len() * (MESSAGE_COST + PAGE_MAX),
             // An origin may be on its second chain.
             Self::Seal(_) => 2 * manifest.terms().origins.len() * STAMP_MAX,
-            Self::Survey(_) => crate::census::answers_max(Role::Seeder) * ANSWER_MAX,
+            Self::Survey(_) => SEEDERS_ANSWERS_MAX * ANSWER_MAX,
             Self::GetLog(..) => LOG_PAGE_LEN as usize * size_of::<PeerId>() + 4 * MESSAGE_COST,
             Self::GetLedger { .. } => LEDGER_PART_LEN + 2 * MESSAGE_COST,
             Self::LedgerPart(_) => 2 * MESSAGE_COST,

@@ -9,8 +9,6 @@ use patchswarm_trust::{
 use serde::Serialize;
 
 use super::{Hello, LedgerPart, Message, RELEASES_MAX, SHARDS};
-use crate::billing::{HOPS_MAX, VOUCHERS_MAX};
-use crate::transfer::{WANTED_MAX, WARM_MAX};
 
 /// The most entries in any list. Longer lists are split, so that no frame holds up its lane.
 pub const LIST_MAX: usize = 128;
@@ -20,6 +18,19 @@ pub const LEDGER_PART_LEN: usize = 16 << 10;
 
 /// The most culprits in a message on the control lane.
 const NEWS_MAX: usize = 16;
+
+/// Hops to a bookkeeper: three times the longest way among 8,000 seeders. The lot of a source that has gone is passed round until it
+/// seems this far away.
+pub(crate) const HOPS_MAX: u8 = 24;
+
+/// Vouchers of one key in a [`Message::Finding`]. An honest player uses a few sources, and under a hundred if most of them fail.
+pub(crate) const VOUCHERS_MAX: usize = 128;
+
+/// The most generations in a [`Message::Wanted`].
+pub(crate) const WANTED_MAX: usize = 16;
+
+/// Generations in a [`Message::Warm`]. Few enough for a small cache to hold them all: 64 MiB at the largest default block length.
+pub(crate) const WARM_MAX: usize = 8;
 
 /// More culprits than any launch has tickets.
 const LOG_LEN_MAX: u32 = 1 << 30;

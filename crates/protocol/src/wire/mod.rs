@@ -1,4 +1,4 @@
-//! The messages that neighbours exchange. docs/protocol/messages.md says when each is sent.
+//! The messages that neighbours exchange. docs/spec/messages.md says when each is sent.
 
 mod cost;
 mod framing;
@@ -14,7 +14,9 @@ use patchswarm_trust::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use cost::SEEDERS_ANSWERS_MAX;
 pub use framing::{CONTROL_FRAME_MAX, LEDGER_PART_LEN, LIST_MAX, Lane, Malformed, PROTOCOL, alpn};
+pub(crate) use framing::{HOPS_MAX, VOUCHERS_MAX, WANTED_MAX, WARM_MAX};
 
 /// Peers without the generation that may pass an audit on.
 pub(crate) const AUDIT_HOPS: u8 = 8;
@@ -412,7 +414,7 @@ pub struct Suspect {
 }
 
 /// How to reach a peer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Address {
     /// Where its packets were seen to come from.
     pub direct: Option<SocketAddr>,
@@ -438,7 +440,7 @@ impl From<SocketAddr> for Address {
 }
 
 /// How a peer behind a NAT is reached, in its own words.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Home {
     /// Who puts callers through to it: up to 255 an origin, by its index, and otherwise the listed seeder
     /// whose key starts with these four bytes. State folders have it under its earlier name.
@@ -458,7 +460,7 @@ impl From<u32> for Home {
 }
 
 /// A peer worth dialling.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Contact {
     /// Its key.
     pub peer: PeerId,

@@ -62,22 +62,25 @@ fn seeders(rig: &Rig) -> Vec<Name> {
 fn run(rig: &mut Rig, tenths: u32, is_up: impl Fn(&Name) -> bool) {
     for _ in 0..tenths {
         rig.wait(INTERVAL / 10);
-        for name in std::mem::take(&mut rig.dialled_addresses).iter().map(SocketAddr::port) {
-            let Some(region) = REGIONS.into_iter().find(|it| it.contains(&name) && is_up(&name))
-            else {
-                continue;
-            };
-            rig.connect(name, true);
-            let Some(link) = rig.link_to(name) else { continue };
-            rig.give(Input::RoundTrip(link, Duration::from_micros(10) * region.start.into()));
-            rig.say(name, Message::Hello(rig.hello(Some(rig.launch.ticket(name)), true)));
-            rig.say(name, Message::Status(Status { distance: Some(1), ..rig.plain_status() }));
-        }
-        let key = (rig.now.wall_ms % 1000 == 800).then(|| rig.disclose());
-        for name in seeders(rig) {
-            let stamps = rig.stamp_seals(name);
-            stamps.into_iter().chain(key.clone()).for_each(|message| rig.say(name, message));
-        }
+        answer(rig, &is_up);
+    }
+}
+
+fn answer(rig: &mut Rig, is_up: impl Fn(&Name) -> bool) {
+    for name in std::mem::take(&mut rig.dialled_addresses).iter().map(SocketAddr::port) {
+        let Some(region) = REGIONS.into_iter().find(|it| it.contains(&name) && is_up(&name)) else {
+            continue;
+        };
+        rig.connect(name, true);
+        let Some(link) = rig.link_to(name) else { continue };
+        rig.give(Input::RoundTrip(link, Duration::from_micros(10) * region.start.into()));
+        rig.say(name, Message::Hello(rig.hello(Some(rig.launch.ticket(name)), true)));
+        rig.say(name, Message::Status(Status { distance: Some(1), ..rig.plain_status() }));
+    }
+    let key = (rig.now.wall_ms % 1000 == 800).then(|| rig.disclose());
+    for name in seeders(rig).into_iter().filter(&is_up) {
+        let stamps = rig.stamp_seals(name);
+        stamps.into_iter().chain(key.clone()).for_each(|message| rig.say(name, message));
     }
 }
 
@@ -262,4 +265,63 @@ fn a_listed_seeder_that_the_launcher_names_too_is_dialled_once() {
     rig.dials.clear();
     rig.restart_with(&[Contact { peer: id(300), address, seeder: true }]);
     assert_eq!(rig.dials[&id(300)], 1);
+}
+
+/// Stops at a point in the interval that goes by the `name`. The download is paused, since no blocks come here.
+fn settle(rig: &mut Rig, name: Name) {
+    run(rig, 16, |_| true);
+    rig.give(Input::Allow { download: false, upload: true });
+    run(rig, 10 + u32::from(name % 10), |_| true);
+}
+
+/// The seeders that are down keep their links, and say nothing on them. Returns those that were dialled.
+fn run_through_a_crash(rig: &mut Rig, tenths: u32, is_up: impl Fn(&Name) -> bool) -> Vec<Name> {
+    let mut dialled = Vec::new();
+    for _ in 0..tenths {
+        rig.idle(INTERVAL / 20);
+        // A dial that took no time would make its region the nearest.
+        rig.pause(INTERVAL / 20);
+        dialled.extend(rig.dialled_addresses.iter().map(SocketAddr::port));
+        answer(rig, &is_up);
+    }
+    dialled
+}
+
+#[test]
+fn the_players_of_a_region_that_fails_spread_over_the_others_and_call_no_origin() {
+    let (launch, mut in_the_next) = (launch(), 0);
+    for name in 10..50 {
+        let mut rig = player(&launch, name);
+        settle(&mut rig, name);
+        let dialled = run_through_a_crash(&mut rig, 15, |it| !NEAR.contains(it));
+        assert!(seeders(&rig).iter().filter(|it| !NEAR.contains(it)).count() >= 4, "player {name}");
+        in_the_next += usize::from(dialled[..4].iter().all(|it| NEXT.contains(it)));
+        run_through_a_crash(&mut rig, 40, |it| !NEAR.contains(it));
+        assert!(!has_called_an_origin(&rig), "player {name}");
+
+        rig.give(Input::Allow { download: true, upload: true });
+        run(&mut rig, 60, |_| true);
+        assert!(seeders(&rig).iter().any(|it| NEAR.contains(it)), "player {name} stays away");
+    }
+    assert!((12..=28).contains(&in_the_next), "{in_the_next} of 40");
+}
+
+#[test]
+fn a_player_whose_every_region_fails_calls_the_origins_in_good_time() {
+    let launch = launch();
+    for name in 10..20 {
+        let mut rig = player(&launch, name);
+        settle(&mut rig, name);
+        run_through_a_crash(&mut rig, 25, |_| false);
+        assert!(has_called_an_origin(&rig), "player {name}");
+    }
+}
+
+#[test]
+fn a_listed_seeder_on_a_thin_line_keeps_its_places_however_many_have_called() {
+    let mut seeder = Rig::new(&launch(), Role::Seeder);
+    become_peer(&mut seeder, NEAR.start);
+    seeder.give(Input::UplinkSpeed(20_000_000));
+    (3000..3400).for_each(|name| _ = seeder.link(name));
+    assert_eq!(seeder.node.progress().links as usize, Role::Seeder.links_max());
 }

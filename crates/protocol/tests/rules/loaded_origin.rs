@@ -157,7 +157,7 @@ fn a_new_origin_has_a_key_at_once_and_stamps_only_the_next() {
 }
 
 /// An origin's workers can do 13 jobs in an interval, and its load takes eight, as in
-/// docs/capacity.md. One child asks once for each page. They stand still for these intervals.
+/// journal/sizing-a-launch.md. One child asks once for each page. They stand still for these intervals.
 fn assert_catches_up(stall: std::ops::Range<u32>) {
     const JOBS: u32 = 13;
     let mut rig = Rig::new(&Launch::of_generations(64), Role::Origin);
@@ -244,7 +244,7 @@ fn a_rotten_origin_leaves_its_bytes_alone_while_nobody_else_has_them() {
 }
 
 /// Its keys are new, so each generation must be read once before it has a page. Here, as for 40 GB
-/// in docs/capacity.md, that takes two intervals.
+/// in journal/sizing-a-launch.md, that takes two intervals.
 #[test]
 #[should_panic(expected = "known issue: a new origin's first pages came after their key")]
 fn a_new_origin_has_every_page_ready_for_its_first_key() {

@@ -21,7 +21,7 @@ fn naming(ledger: &Ledger, change: u8, direct: &str) -> Ledger {
         address,
         url,
         direct: Some(direct.into()),
-        is_open: false,
+        access: patchswarm_trust::Access::Tickets,
         services: Vec::new(),
     };
     next(ledger, change, |it| it.keys_mut().store = Some(store))

@@ -128,7 +128,7 @@ impl Session {
         let ledger = match ask {
             Ask::OfferDelta { delta, offer } => {
                 let base = self.shared.clone()?;
-                let bytes = joined(spawn_blocking(move || delta.apply(&base.to_bytes())).await)?;
+                let bytes = joined(spawn_blocking(move || delta.apply(&base)).await)?;
                 Some(self.take_offer(&keeper, game, Some(bytes), offer).await?)
             }
             Ask::Report { known } => return Some(self.report(&keeper, game, &known)),
@@ -170,14 +170,9 @@ impl Session {
         let OriginReport { ledgers, withdrawals, is_sure, sources, channels, served } =
             self.report_for_this_caller(keeper, game);
         self.shared = ledgers.first().cloned();
-        let copy = |ledger: Ledger| {
-            let bytes = ledger.to_bytes();
-            let digest = Digest::of(&bytes);
-            if known.contains(&digest) {
-                LedgerCopy::Known(digest)
-            } else {
-                LedgerCopy::Whole(bytes.into())
-            }
+        let copy = |ledger: Ledger| match ledger.fingerprint() {
+            print if known.contains(&print) => LedgerCopy::Known(print),
+            _ => LedgerCopy::Whole(ledger.to_shared()),
         };
         let ledgers = ledgers.into_iter().map(copy).collect();
         Reply::Report { ledgers, withdrawals, is_sure, sources, channels, served }
@@ -218,5 +213,5 @@ impl Session {
 
 /// Off the network's threads, since a ledger may have megabytes.
 async fn check(bytes: Bytes) -> Option<Ledger> {
-    joined(spawn_blocking(move || Ledger::from_bytes(&bytes).ok()).await)
+    joined(spawn_blocking(move || Ledger::from_shared(&bytes).ok()).await)
 }

@@ -108,7 +108,7 @@ impl OriginCalls {
 
     /// Asks each what it holds. A ledger among the `known` is in the report too, but is not sent.
     pub fn reports(&mut self, known: &[Ledger]) -> Vec<(Origin, Answer<OriginReport>)> {
-        let known = known.iter().map(|it| (Digest::of(&it.to_bytes()), it.clone()));
+        let known = known.iter().map(|it| (it.fingerprint(), it.clone()));
         let known = Arc::new(Vec::from_iter(known));
         self.for_each(|mut call| {
             let (known, game) = (known.clone(), call.game.clone());
@@ -129,7 +129,7 @@ impl OriginCalls {
     /// Gives each the ledger. An origin reads its sources once more before it answers. Call this again to learn
     /// whether an upload has come through.
     pub fn offer(&mut self, ledger: &Ledger, offer: Offer) -> Vec<(Origin, Answer<Receipt>)> {
-        let (bytes, ledger) = (Bytes::from(ledger.to_bytes()), ledger.clone());
+        let (bytes, ledger) = (ledger.to_shared(), ledger.clone());
         self.ask_for_receipts(move |call, link| {
             let last = call.offered.replace((link.clone(), bytes.clone()));
             if last.is_some_and(|last| Arc::ptr_eq(&last.0, link) && last.1 == bytes) {
@@ -137,7 +137,7 @@ impl OriginCalls {
             }
             let base = call.shared.replace((link.clone(), ledger.clone()));
             let base = base.filter(|it| Arc::ptr_eq(&it.0, link));
-            Some(match base.and_then(|it| Delta::between(&it.1.to_bytes(), &bytes)) {
+            Some(match base.and_then(|it| Delta::between(&it.1, &bytes)) {
                 Some(delta) => Ask::OfferDelta { delta, offer },
                 None => Ask::Offer { ledger: Some(bytes.clone()), offer },
             })
@@ -148,7 +148,7 @@ impl OriginCalls {
     /// after [`reports`](Self::reports). It goes only over the links that gave those, since an origin that has
     /// restarted meanwhile may have lost a change that came after the read.
     pub fn attest(&mut self, ledger: Option<&Ledger>) -> Vec<(Origin, Answer<Receipt>)> {
-        let ledger = ledger.map(|it| Bytes::from(it.to_bytes()));
+        let ledger = ledger.map(Ledger::to_shared);
         self.ask_for_receipts(move |call, link| {
             let has_reported = call.reported_on.as_ref().is_some_and(|it| Arc::ptr_eq(it, link));
             has_reported.then(|| Ask::Attest { ledger: ledger.clone() })
@@ -260,7 +260,7 @@ fn read_report(reply: Reply, game: &Game, known: &[(Digest, Ledger)]) -> Option<
     };
     let read = |copy| match copy {
         LedgerCopy::Known(digest) => known.iter().find(|it| it.0 == digest).map(|it| it.1.clone()),
-        LedgerCopy::Whole(bytes) => Ledger::from_bytes(&bytes)
+        LedgerCopy::Whole(bytes) => Ledger::from_shared(&bytes)
             .ok()
             .filter(|it| it.game().id() == game.id() || it.game().is_related_to(game)),
     };

@@ -41,6 +41,8 @@ struct Caller {
     unsent_bytes: usize,
     deadline: Instant,
     has_stated: bool,
+    /// It may have yet to fetch ours.
+    has_another_ledger: bool,
 }
 
 /// From now on the port takes those calls. They are answered while the result is polled.
@@ -105,7 +107,15 @@ impl Desk {
         let deadline = self.set_deadline(link);
         self.callers.insert(
             link,
-            Caller { alpn, patch, ledger, unsent_bytes, deadline, has_stated: false },
+            Caller {
+                alpn,
+                patch,
+                ledger,
+                unsent_bytes,
+                deadline,
+                has_stated: false,
+                has_another_ledger: false,
+            },
         );
     }
 
@@ -120,6 +130,10 @@ impl Desk {
         match (lane, Message::decode(Lane::Control, frame)) {
             (net::Lane::Control, Ok(Message::GetLedger { offset })) => self.send_part(link, offset),
             (net::Lane::Control, Ok(Message::Statement(statement))) => self.take(link, &statement),
+            (net::Lane::Control, Ok(Message::LedgerHead(head))) => {
+                let differs = |it: &Caller| it.ledger.as_ref().is_some_and(|it| it.head() != *head);
+                self.callers.entry(link).and_modify(|it| it.has_another_ledger = differs(it));
+            }
             (net::Lane::Control, Ok(_)) => {}
             _ => self.hang_up(link),
         }
@@ -158,6 +172,10 @@ impl Desk {
     fn give_receipt(&mut self, link: u64, is_saved: bool) {
         if is_saved && self.callers.get(&link).is_some_and(|it| !self.network.has_swarm(&it.alpn)) {
             self.send(link, &Message::Receipt);
+            // Our ledger names the release that has followed the withdrawn one.
+            if self.callers[&link].has_another_ledger {
+                return;
+            }
         }
         self.hang_up(link);
     }

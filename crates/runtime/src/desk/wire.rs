@@ -41,7 +41,7 @@ pub(super) struct Request {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Ask {
-    /// For all that the origin holds, but for the ledgers whose bytes have these digests.
+    /// For all that the origin holds, but for the ledgers with these [fingerprints](Ledger::fingerprint).
     Report { known: Vec<Digest> },
     /// With no bytes, the ledger that this link has last offered.
     Offer { ledger: Option<Bytes>, offer: Offer },

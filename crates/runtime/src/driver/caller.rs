@@ -21,12 +21,22 @@ use crate::{Controls, Error, Options, host};
 /// Calls these origins or other peers, gives each the manifest's ledger and withdrawal, and takes theirs. They
 /// pass it on to the whole swarm. Blocks for some seconds; not for asynchronous code.
 pub fn exchange_statements(manifest: &Manifest, peers: &[Origin]) -> Result<Exchange, Error> {
+    exchange_unless_stopped(manifest, peers, &Controls::default())
+}
+
+/// The same, but it ends in [`Error::Stopped`] once the `controls` are stopped. Unlike a question, it also works for a
+/// withdrawn release.
+pub fn exchange_unless_stopped(
+    manifest: &Manifest,
+    peers: &[Origin],
+    controls: &Controls,
+) -> Result<Exchange, Error> {
     let machine = |now| Statements::teller(manifest.clone(), peers, rand::random(), now);
     let mut config = base_config(manifest, rand::random());
     config.links_max += peers.len();
-    match call((config, peers), machine, (&Controls::default(), &drop, &|| false))? {
+    match call((config, peers), machine, (controls, &drop, &|| false))? {
         (_, Some(Order::Exchanged(exchange))) => Ok(exchange),
-        _ => unreachable!("nothing else ends a publisher's calls"),
+        _ => Err(Error::Stopped),
     }
 }
 

@@ -11,6 +11,7 @@ use tokio::sync::watch;
 
 use super::Driver;
 use super::release::{Release, Stage, Tenant};
+use super::ticketless::Ticketless;
 use crate::controls::Wishes;
 use crate::opened::OpenedRelease;
 use crate::patch::Selected;
@@ -87,6 +88,7 @@ impl Driver {
         let (key, role, listen) =
             (PeerId(self.links.network().id()), self.role, self.links.local_addr());
         peer.news.insert(0, Report::Started { peer: key, role, listen });
+        peer.asker.set_ticketless(self.ticketless.is_some());
         peer.news.extend(self.standing.iter().cloned());
         if release.manifest.memory() != options.manifest.memory() {
             peer.asker.offer_manifest(release.manifest.clone());
@@ -115,9 +117,7 @@ impl Driver {
         let Some(call) = self.sharing.as_mut().and_then(|it| it.call.take()) else { return Ok(()) };
         self.at = self.clock.read();
         match call {
-            Call::Join(opened) if self.can_hold(&opened.options.manifest) => {
-                self.join(*opened).await
-            }
+            Call::Join(opened) if self.can_hold(&opened) => self.join(*opened).await,
             Call::Hold(manifest) => self.hold_besides(*manifest).await,
             // A release that does not fit starts again, with a new node.
             Call::Join(_) | Call::Close => {
@@ -132,9 +132,13 @@ impl Driver {
         }
     }
 
-    /// A node may have heard of a withdrawal that the release's own peer has not.
-    fn can_hold(&self, manifest: &Manifest) -> bool {
+    /// A node may have heard of a withdrawal that the release's own peer has not. And it is in the swarm for all its
+    /// releases, or for none.
+    fn can_hold(&self, OpenedRelease { options, ticket, .. }: &OpenedRelease) -> bool {
+        let manifest = &options.manifest;
         self.machine.node().can_hold(manifest)
+            && Ticketless::of(self.role, manifest, ticket.as_ref()).is_some()
+                == self.ticketless.is_some()
             && self.find(manifest.id()).is_none_or(|at| self.releases[at].stands())
     }
 

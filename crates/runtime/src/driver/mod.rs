@@ -31,6 +31,7 @@ mod saving;
 mod seeders;
 mod stalls;
 mod statements;
+mod ticketless;
 mod time_service;
 mod turns;
 
@@ -57,7 +58,7 @@ use crate::time_servers::TimeServers;
 use crate::workers::{Workers, joined};
 use crate::{Controls, Error, Options, Report, Totals};
 use budget::Budget;
-pub use caller::{ask_without_a_peer, exchange_statements};
+pub use caller::{ask_without_a_peer, exchange_statements, exchange_unless_stopped};
 pub use farewell::report_failure;
 use game_keeper::KeeperLink;
 use holding::Sharing;
@@ -67,6 +68,7 @@ pub(crate) use links::Links;
 pub use links::open_port;
 use mirrors::Mirrors;
 use release::{Release, Stir};
+use ticketless::Ticketless;
 pub(crate) use turns::Timer;
 use turns::Turns;
 
@@ -137,6 +139,7 @@ pub(crate) struct Driver {
     leaving: Leaving,
     /// Origins turn us away at every dial, but the user is told once.
     turned_away: bool,
+    ticketless: Option<Ticketless>,
     /// Those convicted in this run whom the user has not been told of yet.
     untold: BTreeSet<PeerId>,
     /// The present turn's inputs, and what it holds back until its end.
@@ -156,6 +159,9 @@ impl Driver {
         let OpenedNode { settings, kept, mut clock, record, inbox } = node;
         let (options, patch, role) =
             (release.options.clone(), release.custody.patch().clone(), settings.role);
+        // A release's own folder may be deleted while its node goes on.
+        let folder = options.folder_of_proofs().unwrap_or(&options.state);
+        patch.store.set_page_file(Arc::new(crate::patch::PageFile::new(folder.into())));
         let workers = Workers::start(&patch.store, role).map_err(Error::System);
         let (workers, time_servers) =
             match workers.and_then(|it| Ok((it, time_service::time_servers(&options)?))) {
@@ -207,6 +213,7 @@ impl Driver {
             next_tick: at.now.monotonic + TICK,
             leaving: Leaving::default(),
             turned_away: false,
+            ticketless: Ticketless::of(role, &options.manifest, release.ticket.as_ref()),
             untold: BTreeSet::new(),
             // Before the first links open, or all of them would be asked at once.
             inputs: vec![Input::DownlinkLimit(options.limits.down)],
@@ -329,6 +336,7 @@ impl Driver {
         if self.next_tick <= now.monotonic {
             self.next_tick = now.monotonic + TICK;
             self.mind_time_service();
+            self.look_for_a_ticket();
             self.probe_mirrors();
             self.limit_mirrors();
             self.watch_for_stalls();
@@ -383,7 +391,8 @@ impl Driver {
 
     async fn use_mirrors(&mut self) -> Result<(), Error> {
         let (now, node) = (self.at.now, self.machine.node());
-        self.mirrors.advance(now.monotonic, node, self.turned_away, &self.links);
+        let is_refused = self.turned_away || self.ticketless.is_some();
+        self.mirrors.advance(now.monotonic, node, is_refused, &self.links);
         self.news.append(&mut self.mirrors.news);
         for input in std::mem::take(&mut self.mirrors.inputs) {
             self.machine.handle(now, input);
@@ -466,6 +475,8 @@ impl Driver {
                 self.releases[at].peer.iter_mut().for_each(|it| it.notes.statements.mend(&heard));
                 self.inputs.push(Input::StatementsOf(self.releases[at].id(), *heard));
             }
+            // It would call the origins, which would ban us. Its asker turns elsewhere.
+            Stir::Question(_) if self.ticketless.is_some() => {}
             Stir::Question(question) => self.ask(at, question),
             Stir::Wishes => self.take_wishes(),
             Stir::Chore => {}

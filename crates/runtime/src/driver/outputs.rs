@@ -14,8 +14,10 @@ impl Driver {
     pub(super) async fn carry_out(&mut self) -> Result<(), Error> {
         while let Some(output) = self.machine.poll() {
             match output {
+                // An origin would ban us for a greeting with no ticket. Calls by address end by their own timers.
+                Output::Dial(..) if self.ticketless.is_some() => {}
                 Output::Dial(peer, address) => self.links.dial(peer, address),
-                Output::DialOrigin(index) => self.links.dial_origin(index),
+                Output::DialOrigin(index) => self.dial_origin(index),
                 Output::Send(link, message) => self.links.send(link, &message),
                 Output::SendProof(link, culprit) => {
                     self.deliver(Delivery { link, culprit, is_urgent: false });

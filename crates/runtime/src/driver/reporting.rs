@@ -41,7 +41,9 @@ impl Driver {
                 | PortFaults { .. }
                 | Report::Surroundings(_)
         );
-        if is_standing && self.role != Role::Player && self.sharing.is_some() {
+        if matches!(report, Admitted) {
+            self.standing.retain(|it| !matches!(it, Refused { .. } | Doubted { .. }));
+        } else if is_standing && self.role != Role::Player && self.sharing.is_some() {
             self.standing.retain(|it| discriminant(it) != discriminant(report));
             self.standing.push(report.clone());
         }
@@ -153,6 +155,7 @@ impl Driver {
                 progress,
                 is_waiting: is_waiting && may_wait && stands,
                 turned_away: self.turned_away,
+                is_ticketless: self.ticketless.is_some(),
                 terms: manifest.terms(),
             };
             peer.news.extend(peer.stalls.tick(&situation, self.links.network()));

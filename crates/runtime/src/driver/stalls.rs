@@ -49,6 +49,7 @@ pub(super) struct Situation<'a> {
     /// Whether the peer has anything to wait for.
     pub(super) is_waiting: bool,
     pub(super) turned_away: bool,
+    pub(super) is_ticketless: bool,
     pub(super) terms: &'a Terms,
 }
 
@@ -99,14 +100,14 @@ impl Stalls {
         }
         let still = at.now - self.moved_at;
         let is_cut_off = at.is_cut_off();
-        if is_cut_off && still >= PROBE_AFTER {
+        if is_cut_off && still >= PROBE_AFTER && !at.is_ticketless {
             self.probe(at, network);
         }
 
         let fault = self.found.as_ref().filter(|_| is_cut_off);
         let fault = fault.and_then(|(stall, origin)| Some(((*stall)?, Some(origin.as_str()))));
         let (reason, origin) = match fault {
-            _ if at.terms.origins.is_empty() => (Stall::NoMirror, None),
+            _ if at.terms.origins.is_empty() || at.is_ticketless => (Stall::NoMirror, None),
             _ if at.progress.refused => (Stall::ClockRefused, None),
             _ if at.turned_away && at.progress.links == 0 => (Stall::TurnedAway, None),
             Some(fault) => fault,
@@ -164,8 +165,14 @@ mod tests {
         let terms = &Terms { key_interval, ..Terms::example(PeerId([1; 32])) };
         let progress =
             Progress { unchecked_bytes: 1, links: 1, key_age_ms: Some(0), ..Progress::default() };
-        let at =
-            Situation { now: Time::ZERO, progress, is_waiting: true, turned_away: false, terms };
+        let at = Situation {
+            now: Time::ZERO,
+            progress,
+            is_waiting: true,
+            turned_away: false,
+            is_ticketless: false,
+            terms,
+        };
         assert!(at.awaits_key(PATIENCE) && !at.awaits_key(key_interval * 2));
     }
 }

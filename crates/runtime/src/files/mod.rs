@@ -6,7 +6,7 @@ mod syncing;
 mod whole;
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, BufRead, ErrorKind, Read};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -84,10 +84,32 @@ pub fn text(bytes: &[u8]) -> String {
 
 /// Reads a file, but no further than any of patchswarm's own small files could reach.
 pub fn read_small(path: &Path) -> Result<Vec<u8>, Error> {
+    File::open(path).and_then(|file| read_at_most(file, SMALL_FILE_MAX)).to("read", path)
+}
+
+/// Reads a file into a buffer of the right size, which is then never moved.
+pub fn read_at_most(file: File, len_max: u64) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    let file = File::open(path).to("read", path)?;
-    file.take(SMALL_FILE_MAX).read_to_end(&mut bytes).to("read", path)?;
+    bytes.try_reserve_exact(file.metadata().map_or(0, |it| it.len()).min(len_max) as usize).ok();
+    file.take(len_max).read_to_end(&mut bytes)?;
     Ok(bytes)
+}
+
+/// Whether a file has exactly these bytes. It is read in short steps, and no further than the first difference.
+pub fn holds(file: File, mut expected: &[u8]) -> io::Result<bool> {
+    let mut file = io::BufReader::with_capacity(32 << 10, file);
+    loop {
+        let read = match file.fill_buf() {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+            read => read?,
+        };
+        let len = read.len();
+        match expected.strip_prefix(read) {
+            Some(rest) if len > 0 => expected = rest,
+            rest => return Ok(rest.is_some_and(<[u8]>::is_empty)),
+        }
+        file.consume(len);
+    }
 }
 
 /// Opens, renames or deletes something, and tries again for a while if another program may have

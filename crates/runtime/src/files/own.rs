@@ -1,7 +1,7 @@
 //! Our own files and folders. Others may have put anything there, so nothing is reached through a link.
 
 use std::fs::{File, OpenOptions, TryLockError};
-use std::io::{self, ErrorKind, Read, Seek};
+use std::io::{self, ErrorKind, Seek};
 use std::path::Path;
 
 use super::{
@@ -124,12 +124,8 @@ pub fn open_own(place: impl Into<Place>) -> io::Result<File> {
 
 /// Reads a small file of ours. `None` only if there is none.
 pub fn read_own(place: impl Into<Place>) -> io::Result<Option<Vec<u8>>> {
-    let Some(file) = if_present(place.into().open(Access::Read))? else {
-        return Ok(None);
-    };
-    let mut bytes = Vec::new();
-    file.take(SMALL_FILE_MAX).read_to_end(&mut bytes)?;
-    Ok(Some(bytes))
+    let file = if_present(place.into().open(Access::Read))?;
+    file.map(|file| super::read_at_most(file, SMALL_FILE_MAX)).transpose()
 }
 
 /// Like [`create_folder`], but refuses a link in its place, and a folder of another user, who could

@@ -53,7 +53,7 @@ impl Disk {
         for path in &self.paths {
             let read = files::persistently(|| files::read_own(path)).to("read", path);
             self.is_lost |= !matches!(read, Ok(None));
-            match read.map(|bytes| bytes.map(|it| Memory::from_bytes(&it))) {
+            match read.map(|bytes| bytes.map(|it| Memory::from_shared(&it.into()))) {
                 Ok(None) => {}
                 Ok(Some(Ok(memory))) => sound.push(memory),
                 Ok(Some(Err(reason @ LedgerError::Newer))) => {

@@ -1,6 +1,7 @@
 //! The keeper of one game, as its peers, its sources' readers and the desk use it.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use patchswarm_trust::{
 use tokio::sync::watch;
 
 use super::answers::{Lack, Offer, OriginReport};
-use super::disk::Disk;
+use super::disk::{self, Disk};
 use super::sources::{Source, SourceRead, Watched};
 use super::{KeeperSetup, Keepers, lock};
 
@@ -18,7 +19,7 @@ use super::{KeeperSetup, Keepers, lock};
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
 /// Holds one game's ledger and stops for all the peers of a process that have a clone in
-/// [`Options::keeper`](crate::Options::keeper). No method waits for the disk: a change is in force at once, and is
+/// [`Options::keeper`](crate::Options::keeper). Unless a method says that it blocks, a change is in force at once, and is
 /// saved in the background.
 #[derive(Clone, Debug)]
 pub struct GameKeeper {
@@ -106,11 +107,20 @@ impl GameKeeper {
     pub fn recall(&self, manifest: &Manifest) {
         self.kept.change(|state| {
             if let Some(merged) = manifest.with_memory(state.rules.memory()).memory() {
-                let mut memory = state.rules.memory().clone();
-                memory.merge(merged);
-                state.begin_again(memory);
+                state.merge(merged);
             }
         });
+    }
+
+    /// Takes what a state folder holds that the server has used under other options. Blocks, and writes nothing there.
+    pub fn recall_from(&self, former_state: &Path) -> Result<(), crate::Error> {
+        let setup = KeeperSetup { state: former_state.into(), spare: None, origin: None };
+        for name in disk::names(&setup) {
+            if let Some(memory) = Disk::new(&setup, name).load()? {
+                self.kept.change(|state| state.merge(&memory));
+            }
+        }
+        Ok(())
     }
 
     /// Whether any source has given a ledger in this run.
@@ -441,6 +451,13 @@ impl State {
 
     fn source_names(&self) -> Vec<String> {
         self.sources.iter().map(|it| it.source.name.clone()).collect()
+    }
+
+    /// Adds what another memory of the server's own has. One of another game adds nothing.
+    fn merge(&mut self, other: &Memory) {
+        let mut memory = self.rules.memory().clone();
+        memory.merge(other);
+        self.begin_again(memory);
     }
 
     /// Goes on with this memory and the present sources. An origin that is sure stays so.

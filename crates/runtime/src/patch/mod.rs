@@ -1,4 +1,34 @@
 //! The peer's one copy of the patch, and when it may be written, renamed or called saved.
+//!
+//! # Saving
+//!
+//! `OUTPUT.partial` is synced every minute. At the end it is hashed again, synced and renamed, once whoever is in
+//! reach has had its say on a withdrawal. An early hash counts only if it is recent, and nobody else has written to
+//! the file since. A lingering player stops serving a part of its saved patch that has changed, and never writes there.
+//!
+//! # Corruption or an edit
+//!
+//! The state folder notes a matching file's length, modification time and inode number. Corruption changes none of
+//! them. If any has changed, somebody has edited the file, and only `--repair` overwrites it. An edit that puts
+//! the time back looks like corruption, so whatever an automatic repair overwrites is first set aside. Without room
+//! for that copy, `get` fails and a server waits.
+//!
+//! # Repairing
+//!
+//! A repair gathers its blocks in the state folder, and writes a generation only once it matches its hash. So
+//! each generation of the file is either as it was or true, whatever neighbours send.
+//!
+//! | if | then |
+//! | --- | --- |
+//! | a server's copy is read-only, or its disk is full | It warns, serves a limited number of repaired generations from the state folder, and keeps trying. |
+//! | the state folder's disk is nearly full | Blocks wait in memory, and a restart loses them. |
+//! | a damaged part can be read again, as after an outage | It is served again, and nothing is written. |
+//! | an output is a link, another user's or read-only, or `--repair` would change a hard link to it | It stays as it is, and that is an error. |
+//!
+//! During a repair, `OUTPUT.repairing` says that `OUTPUT.partial` may hold the player's own files. `--repair` keeps
+//! nothing of what it overwrites, so it first asks whether the patch is withdrawn.
+//!
+//! In a folder, unlisted files are ignored and kept. A link at a listed path is an edit, and is never followed.
 
 mod aside;
 mod careful;
@@ -12,6 +42,7 @@ mod names;
 mod objects;
 mod open;
 mod open_files;
+mod page_file;
 mod patient;
 mod repair;
 mod saving;
@@ -37,6 +68,7 @@ pub(crate) use download::Download;
 pub use names::cancel_download;
 pub(crate) use objects::ObjectDownload;
 pub use objects::PARTIAL;
+pub(crate) use page_file::PageFile;
 pub(crate) use saving::{Clear, Found, Verified};
 pub(crate) use scan::GiveUp;
 pub use selected::Selected;

@@ -1,4 +1,4 @@
-//! The client of the studio's service, which `patchswarm serve` runs. docs/protocol/service.md has the requests.
+//! The client of the studio's service, which `patchswarm serve` runs. docs/reference.md has the requests.
 
 mod ticket;
 mod waits;

@@ -5,11 +5,8 @@ use std::time::Duration;
 use patchswarm_trust::{ChannelFile, Manifest, PeerId, Ticket};
 use serde::{Deserialize, Serialize};
 
-use super::{Asker, Login, Request, ServiceError, servers_of};
+use super::{Asker, Request, ServiceError, servers_of};
 use crate::{Controls, Error};
-
-/// Outlasts a server's restart, and a crowd's wait at a rate limit.
-const PATIENCE: Duration = Duration::from_secs(45);
 
 /// The body of `POST /v1/ticket`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -31,18 +28,17 @@ pub struct TicketReply {
 
 /// Asks the services that the manifest's ledger names, for the channel by which it came.
 pub(crate) fn ticket_for(
-    login: &Login,
+    token: &str,
     manifest: &Manifest,
     peer: PeerId,
-    controls: &Controls,
+    (patience, controls): (Duration, &Controls),
 ) -> Result<Ticket, Error> {
     let name = &manifest.followed().ok_or(Error::NoTicket(peer))?.name;
     let channel = name.strip_suffix(ChannelFile::SUFFIX).unwrap_or(name).into();
     let servers = &servers_of(manifest, &peer);
     let first = servers.first().ok_or(ServiceError::NotNamed)?;
-    let (asker, body) = (Asker::Bearer(&login.token()?), &TicketRequest { peer, channel });
-    let request =
-        Request { servers, method: "POST", path: "/v1/ticket", asker, body, patience: PATIENCE };
+    let (asker, body) = (Asker::Bearer(token), &TicketRequest { peer, channel });
+    let request = Request { servers, method: "POST", path: "/v1/ticket", asker, body, patience };
     let reply: TicketReply = request.send(controls)?;
     let reason = "sent something that is no ticket".into();
     Ok(reply.ticket.parse().map_err(|_| ServiceError::Down { url: first.clone(), reason })?)

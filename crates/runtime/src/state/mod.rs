@@ -2,6 +2,26 @@
 //!
 //! Only the identity cannot be had again. Any other file that is damaged, or that belongs to
 //! another patch, counts as absent.
+//!
+//! | file | holds | if damaged |
+//! | --- | --- | --- |
+//! | `identity.key`, `identity-spare.key` | the peer's secret key | restored from the other; with both damaged, a new key on an open patch, and otherwise an error |
+//! | `home` | inside a game, which computer and path this is | ignored |
+//! | `culprits.PATCH` | the origins' logs, and when each suspended peer first called | cut at the damage, and fetched again |
+//! | `evidence/CULPRIT.PATCH.proof` | one proof, verified at every start; `CULPRIT.late` marks an open patch's surplus | deleted, and fetched again |
+//! | `proofs.PATCH` | a second copy of proofs that came in a flood, so that one sync covers them | cut at the damage |
+//! | `ticket`, `ticket.PATCH` | an open patch's ticket, and one that an update was given for a later release | asked for again |
+//! | `file.json` | which file is known to be this patch, so that corruption in it may be repaired | that file is not overwritten |
+//! | `paths.json` | what a folder's download lists, for a cancel that comes before the manifest | that cancel keeps the download |
+//! | `resume.json`, `resume-synced.json` | recent neighbours, the wait so far, and the bytes sent | the other is read |
+//! | `labels` | each unfinished block's coefficients and signer, and copies of the blocks in memory | those blocks are fetched again, and convict nobody |
+//! | `repair.PATCH.GENERATION` | the blocks of a repair | as for `labels` |
+//! | `PATCH.statement`, `GAME.memory`, `games/GAME`, and their spares | a withdrawal, a peer's ledger, and a server's | restored from a copy, or fetched again |
+//! | `lock`, `following` | nothing: they keep a second process out | |
+//!
+//! A game's swarm puts its own id, or the game's, in the place of `PATCH`. No link in the folder is followed, and
+//! another user's folder is refused. `culprits.PATCH` ends in zeros, so that it can grow on a full disk. Beyond
+//! that, evidence waits in memory, and nobody is reported or logged as expelled until it is synced.
 
 mod evidence;
 mod flooded;

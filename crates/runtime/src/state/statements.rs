@@ -111,7 +111,7 @@ fn remembered(state: &Place, manifest: &Manifest) -> Result<Manifest, Error> {
             twins => Vec::from_iter(twins.into_iter().flatten()),
         };
         twins.dedup();
-        let memories = twins.iter().filter_map(|it| Memory::from_bytes(it).ok());
+        let memories = twins.into_iter().filter_map(|it| Memory::from_shared(&it.into()).ok());
         manifest = memories.fold(manifest, |manifest, kept| with_kept(&manifest, &kept));
     }
     Ok(manifest)

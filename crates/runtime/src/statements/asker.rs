@@ -23,6 +23,7 @@ struct Shared {
     manifest: Mutex<Option<Manifest>>,
     is_put: Notify,
     keeps_the_peer: AtomicBool,
+    is_ticketless: AtomicBool,
 }
 
 pub(crate) type Question = (Act, Sender<Cleared>);
@@ -49,6 +50,16 @@ impl Asker {
     /// Whether the peer must stay though its budget for uploads is spent, since a question is yet to come.
     pub fn keep_the_peer(&self, keeps: bool) {
         self.0.keeps_the_peer.store(keeps, Ordering::SeqCst);
+    }
+
+    /// Whether the peer uses only the CDN for want of a ticket. It then reaches no origin, so ask
+    /// [without it](crate::ask_without_a_peer).
+    pub fn is_ticketless(&self) -> bool {
+        self.0.is_ticketless.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn set_ticketless(&self, is: bool) {
+        self.0.is_ticketless.store(is, Ordering::SeqCst);
     }
 
     /// The manifest under the peer's latest ledger, if the peer has had news since the last call.

@@ -96,8 +96,10 @@ fn hash_of(location: &Path) -> Digest {
 }
 
 pub(super) fn write_if_changed(path: &Path, bytes: Option<&[u8]>) -> Result<(), Error> {
+    let holds =
+        |bytes| fs::File::open(path).and_then(|it| files::holds(it, bytes)).unwrap_or(false);
     match bytes {
-        Some(bytes) if files::read_small(path).is_ok_and(|it| it == bytes) => Ok(()),
+        Some(bytes) if holds(bytes) => Ok(()),
         Some(bytes) => files::write_durably(path, bytes, Readers::Anyone),
         None if path.exists() => fs::remove_file(path).to("delete", path),
         None => Ok(()),

@@ -1,5 +1,15 @@
 //! A server of whatever some channels list. It goes by the ledger that each game's keeper holds, fetches the
 //! releases into its store, and deletes those that are no longer listed.
+//!
+//! - A server carries the live, next and earlier releases of each channel. Those of one swarm share a node, which dials
+//!   under the first channel's live release.
+//! - An origin copies a release from beside its manifest or channel, or from its mirrors. A seeder does so only if the
+//!   swarm gives it nothing, or the channel is a file.
+//! - A release is fetched only if all of it fits on the disk. One that fails is reported, and tried again.
+//! - Until a server has read every channel in this run, it deletes only releases that it has seen a channel drop.
+//! - A location that has given one game's channel is refused if it gives another's.
+//! - A seeder, which no command asks, crosses a fork once all its channels have.
+//! - A release with other origins' keys is served only once no other release is.
 
 mod copies;
 mod fetching;

@@ -59,6 +59,7 @@ pub(super) fn serve(follower: &Follower, serving: &Serving) {
         serving.also_steer(&copying);
         let served = std::thread::scope(|scope| attempt.run(Copier::new(scope, follower, copying)));
         attempt.end_first_fetch();
+        serving.note_begun();
         (attempt.is_first, attempt.has_just_failed) = (false, served.is_err());
         let give_way = || lock(&follower.port).give_way(patch, follower.listing().into_keys());
         pause = match served {

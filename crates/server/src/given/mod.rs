@@ -1,4 +1,7 @@
 //! A server of the releases that it is given. Each is started once, from files that the operator has put there.
+//!
+//! Each release has a node of its own, so a neighbour that changes releases must call again. A proof from one counts
+//! in the others from the next start. A release that is withdrawn, or whose objects are wrong, ends while the others go on.
 
 mod markers;
 mod payloads;

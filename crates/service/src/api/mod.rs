@@ -1,4 +1,4 @@
-//! The answer to each request. docs/protocol/service.md lists them.
+//! The answer to each request. docs/reference.md lists them.
 
 mod operators;
 mod players;

@@ -62,7 +62,7 @@ impl Api {
         };
         self.service.report();
         let mut figures = self.service.monitor.delivery(patch, &self.client);
-        figures["version"] = json!(patch.and_then(|it| ledger.release(it)).map(|it| &it.version));
+        figures["version"] = json!(patch.and_then(|it| ledger.release(it)).map(|it| it.version));
         Ok(figures)
     }
 

@@ -1,4 +1,6 @@
 //! Which machines each account has. Every account has a file of its own, so that a crowd contends for none.
+//!
+//! An account's id is the first 16 bytes of the BLAKE3 hash of the login's `sub`, keyed with a random salt in the records.
 
 use std::collections::BTreeMap;
 

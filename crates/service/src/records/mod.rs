@@ -128,7 +128,7 @@ impl Records {
             let bytes = encode(name, &record)?;
             let version = match stored {
                 Some(stored) if stored.bytes == bytes => Some(stored.version),
-                stored => self.store.swap(name, stored.as_ref().map(|it| &it.version), &bytes)?,
+                stored => self.store.swap(name, stored.as_ref().map(|it| &it.version), bytes)?,
             };
             if let Some(version) = version {
                 return Ok((record, version, outcome));

@@ -1,4 +1,4 @@
-//! The `[service]` and `[login]` tables. docs/serve.md is their manual.
+//! The `[service]` and `[login]` tables. docs/reference.md is their manual.
 
 use std::num::NonZeroU8;
 use std::path::{Component, Path, PathBuf};
@@ -60,10 +60,22 @@ pub struct LoginSettings {
 
 impl ServiceSettings {
     /// The port in the URL that `init` gives each origin's service.
-    pub const USUAL_PORT: u16 = 7443;
+    const USUAL_PORT: u16 = 7443;
 
     /// The files, beside the game's keys, of the operator's token and of the one with which seeders join.
     pub const TOKEN_FILES: [&str; 2] = ["operator.token", "join.token"];
+
+    /// One URL for each of these origins' hosts. The error is an origin of which none can be made.
+    pub fn usual_urls(origins: &[String]) -> Result<Vec<String>, String> {
+        let mut urls = Vec::new();
+        for origin in origins {
+            let host = origin.rsplit_once(':').map_or(origin.as_str(), |it| it.0);
+            let url = Self::parse_url(&format!("https://{host}:{}", Self::USUAL_PORT));
+            let url = url.map_err(|_| origin.clone())?;
+            urls.extend((!urls.contains(&url)).then_some(url));
+        }
+        Ok(urls)
+    }
 
     /// Checks the URL of a service, or of a login's keys.
     pub fn parse_url(text: &str) -> Result<String, String> {

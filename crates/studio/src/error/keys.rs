@@ -10,7 +10,14 @@ use patchswarm_trust::PatchId;
 #[allow(missing_docs, reason = "each variant's message is its documentation")]
 pub enum KeyError {
     #[error(
-        "a granted key may only push with no seal, promote and roll back; give --publisher-key the key that \
+        "{0} cannot issue tickets for this patch; use the admission.key that was written with \
+         its manifest"
+    )]
+    NotAnIssuer(PathBuf),
+    #[error("{0}")]
+    UnfitTicket(&'static str),
+    #[error(
+        "a granted key may only push without --sealed, promote and roll back; give --publisher-key the key that \
          owns the game"
     )]
     OnlyGranted,
@@ -64,13 +71,14 @@ impl KeyError {
     /// The error's kind, which is also the command's exit code.
     pub fn code(&self) -> Code {
         match self {
-            Self::OnlyGranted => Code::Credentials,
+            Self::OnlyGranted | Self::NotAnIssuer(_) => Code::Credentials,
             Self::NotReissued(_) | Self::NotKept { .. } => Code::Conflict,
             Self::HandoverUnfinished { cause, .. } => cause.code(),
             Self::GrantTaken(_)
             | Self::StillRevoking(_)
             | Self::NothingToKeep(_)
             | Self::UsedKey(_)
+            | Self::UnfitTicket(_)
             | Self::NoSuchKey(_)
             | Self::RevokingTheOwner
             | Self::StoppedRelease(_)

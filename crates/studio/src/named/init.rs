@@ -9,7 +9,7 @@ use patchswarm_runtime::files::{self, FileContext, Readers};
 use patchswarm_runtime::is_url;
 use patchswarm_store::{Address, LoginSettings, S3Settings, ServiceSettings, Settings, Store};
 use patchswarm_trust::{
-    ChannelState, Draft, Game, Identity, Ledger, ORIGINS_MAX, Origin, PeerId, RosterOrigin,
+    Access, ChannelState, Draft, Game, Identity, Ledger, ORIGINS_MAX, Origin, PeerId, RosterOrigin,
 };
 
 use self::site::Site;
@@ -39,6 +39,8 @@ pub struct Init {
     pub origins: Vec<String>,
     /// See [`Settings::open`].
     pub open: bool,
+    /// See [`Settings::cdn_without_ticket`].
+    pub cdn_without_ticket: bool,
     /// See [`Settings::valid`].
     pub valid: Option<Duration>,
     /// See [`Settings::time_servers`].
@@ -119,6 +121,13 @@ pub fn init(init: &Init) -> Result<Initialised, Error> {
     files::create_folder(folder_of(&init.config))?;
     files::write_new(&init.config, settings.to_text().as_bytes(), Readers::Anyone)?;
 
+    if init.time_servers.is_empty() && !init.origins.is_empty() {
+        tracing::warn!(
+            "there are no time servers, so each origin goes by its own clock alone; list three in `time_servers` \
+             in {}",
+            init.config.display()
+        );
+    }
     let origins = Vec::from_iter(ledger.keys().running_origins());
     Ok(Initialised {
         settings,
@@ -167,7 +176,11 @@ fn name_the_store(draft: &mut Draft, settings: &Settings) -> Result<(), Error> {
         address: address.to_string(),
         url,
         direct,
-        is_open: settings.open,
+        access: match (settings.open, settings.cdn_without_ticket) {
+            (true, _) => Access::Open,
+            (false, true) => Access::CdnWithoutTicket,
+            (false, false) => Access::Tickets,
+        },
         services: settings.service.iter().flat_map(|it| it.urls.clone()).collect(),
     };
     draft.keys_mut().store = Some(named);
@@ -182,7 +195,8 @@ fn name_the_store(draft: &mut Draft, settings: &Settings) -> Result<(), Error> {
 /// An option that a second `init` leaves out keeps the value that the running game has.
 fn inherit(settings: &mut Settings, ledger: &Ledger) {
     let Some(named) = &ledger.keys().store else { return };
-    settings.open |= named.is_open;
+    settings.open |= named.access == Access::Open;
+    settings.cdn_without_ticket |= named.access == Access::CdnWithoutTicket;
     if settings.direct.is_none() && settings.url == named.url {
         settings.direct.clone_from(&named.direct);
     }
@@ -282,6 +296,7 @@ impl Init {
             url,
             direct,
             open,
+            cdn_without_ticket: self.cdn_without_ticket,
             exclude,
             valid,
             time_servers,

@@ -80,14 +80,17 @@ impl<'a> Listing<'a> {
     pub fn of(ledger: &'a Ledger, all: bool) -> Self {
         let served = BTreeSet::from_iter(ledger.channels().flat_map(|(_, it)| it.served()));
         let ways = super::ways_back::manifests(ledger);
-        let mut releases = Vec::from_iter(ledger.releases().filter(|it| !ways.contains(&it.0)));
-        releases.sort_unstable_by_key(|(patch, it)| Reverse((it.added_ms, it.number, *patch)));
-        let release_count = releases.len();
-        let listed = releases.into_iter().enumerate();
-        let listed = listed
-            .filter(|(place, (patch, _))| all || *place < LATEST_LISTED || served.contains(patch));
-        let releases = listed.map(|(_, (patch, entry))| ListedRelease {
-            version: &entry.version,
+        let kept = ledger.releases().filter(|it| !ways.contains(&it.0));
+        let mut listed = Vec::from_iter(kept.map(|(id, it)| Reverse((it.added_ms, it.number, id))));
+        let release_count = listed.len();
+        if !all && release_count > LATEST_LISTED {
+            let first_left_out = *listed.select_nth_unstable(LATEST_LISTED).1;
+            listed.retain(|it| *it < first_left_out || served.contains(&it.0.2));
+        }
+        listed.sort_unstable();
+        let listed = listed.into_iter().filter_map(|it| Some((it.0.2, ledger.release(it.0.2)?)));
+        let releases = listed.map(|(patch, entry)| ListedRelease {
+            version: entry.version,
             patch,
             number: entry.number,
             added_ms: entry.added_ms,
@@ -118,7 +121,7 @@ impl<'a> Listing<'a> {
 
 impl<'a> ListedChannel<'a> {
     fn of(ledger: &'a Ledger, file: &str, state: &ChannelState) -> Self {
-        let version = |patch| ledger.release(patch).map(|it| &*it.version);
+        let version = |patch| ledger.release(patch).map(|it| it.version);
         Self {
             live: state.live.and_then(version),
             live_patch: state.live,

@@ -18,7 +18,7 @@ mod rollback;
 mod selected;
 mod ways_back;
 
-use patchswarm_trust::{ChannelFile, PatchId, ReleaseEntry};
+use patchswarm_trust::{ChannelFile, KeptRelease, PatchId};
 
 pub(crate) use self::init::repair;
 pub use self::init::{Init, Initialised, init};
@@ -61,7 +61,7 @@ fn is_a_name(text: &str) -> bool {
 
 /// The one release with this version's name, or else whose id begins so.
 fn find_release<'a>(
-    releases: impl Iterator<Item = (PatchId, &'a ReleaseEntry)>,
+    releases: impl Iterator<Item = (PatchId, KeptRelease<'a>)>,
     name: &str,
 ) -> Result<PatchId, NamedError> {
     let may_be_an_id = name.len() >= ID_PREFIX_MIN && name.bytes().all(|it| it.is_ascii_hexdigit());

@@ -67,7 +67,7 @@ pub enum PromotionState {
 }
 
 /// The outcome of a promotion, or of a push's last step.
-#[derive(Debug)]
+#[derive(Debug, Serialize)]
 pub struct Promoted {
     /// The release.
     pub patch: PatchId,
@@ -80,10 +80,13 @@ pub struct Promoted {
     /// How far it has come.
     pub state: PromotionState,
     /// Whether every origin has given a receipt.
+    #[serde(rename = "confirmed")]
     pub is_confirmed: bool,
     /// What each origin answered.
+    #[serde(skip)]
     pub receipts: Vec<OriginOutcome>,
     /// The ledger with the change.
+    #[serde(skip)]
     pub ledger: Ledger,
 }
 
@@ -183,7 +186,7 @@ impl Promoting<'_> {
         let mut keys =
             self.manifest.origin_keys().chain([self.manifest.terms().admission, entry.signer]);
         if keys.any(|key| draft.keys().revoked.contains(&key)) {
-            return Err(NamedError::StoppedRelease(entry.version.clone()).into());
+            return Err(NamedError::StoppedRelease(entry.version.into()).into());
         }
         let mut state = draft.channel(file).cloned().unwrap_or_default();
         let other = state.next.or(state.live);
@@ -253,7 +256,7 @@ impl Promoting<'_> {
     }
 
     fn version(&self, ledger: &Ledger) -> String {
-        ledger.release(self.manifest.id()).map(|it| it.version.clone()).unwrap_or_default()
+        ledger.release(self.manifest.id()).map(|it| it.version.into()).unwrap_or_default()
     }
 
     fn outcome(&self, changed: Changed<Step>, file: &str) -> Promoted {

@@ -96,9 +96,9 @@ impl Prune {
         }
 
         let ways = BTreeSet::from_iter(
-            draft.releases().flat_map(|it| &it.1.ways_back).map(|it| it.manifest),
+            draft.releases().flat_map(|it| it.1.ways_back()).map(|it| it.manifest),
         );
-        let mut all = Vec::from_iter(draft.releases().map(|(id, it)| (id, it.clone())));
+        let mut all = Vec::from_iter(draft.releases().map(|(id, it)| (id, it.to_entry())));
         all.sort_by_key(|(_, it)| Reverse((it.number, it.added_ms)));
         let standing = all
             .iter()
@@ -150,7 +150,7 @@ impl Needs {
         store: &NamedStore,
         ledger: &Ledger,
     ) -> Result<(), Error> {
-        let ways = draft.releases().flat_map(|it| &it.1.ways_back).map(|it| it.manifest);
+        let ways = draft.releases().flat_map(|it| it.1.ways_back()).map(|it| it.manifest);
         let all = BTreeSet::from_iter(draft.releases().map(|it| it.0).chain(ways));
         // A few at a time, since each may have a hundred thousand objects.
         for some in Vec::from_iter(&all - &self.manifests).chunks(crate::store::LANES) {

@@ -97,7 +97,7 @@ pub fn push(
         crate::subject::ensure_not_granted(&ledger, signer)?;
     }
     let mut job = Job { push, recipe, signer, watcher, file, origins: Origins::default() };
-    let namesakes = ledger.releases().filter(|(_, it)| it.version == *version);
+    let namesakes = ledger.releases().filter(|(_, it)| it.version == version);
     match namesakes.max_by_key(|(_, it)| it.number) {
         Some((patch, _)) => job.resume(store, &ledger, patch),
         None => job.run(store),
@@ -397,5 +397,5 @@ fn ensure_no_step_back(
     let live = standing.and_then(|it| draft.release(it));
     let Some(live) = live.filter(|it| was_replaced || it.number > number) else { return Ok(()) };
     let (version, channel) = (version.into(), channel_name(file).into());
-    Err(NamedError::OlderThanLive { version, channel, live: live.version.clone() })
+    Err(NamedError::OlderThanLive { version, channel, live: live.version.into() })
 }

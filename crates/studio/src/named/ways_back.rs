@@ -28,7 +28,7 @@ pub(super) fn destinations(ledger: &Ledger, file: &str, number: u64) -> Vec<Patc
 
 /// Lists a way under the release that it leads `to`.
 pub(super) fn note(draft: &mut Draft, to: PatchId, way: WayBack) {
-    let Some(mut entry) = draft.release(to).cloned() else { return };
+    let Some(mut entry) = draft.release(to).map(|it| it.to_entry()) else { return };
     entry.ways_back.insert(0, way);
     let is_offered = |way| draft.channels().any(|(_, it)| it.way_back == Some(way));
     let later = entry.ways_back.split_off(KEPT_MAX.min(entry.ways_back.len()));
@@ -38,7 +38,7 @@ pub(super) fn note(draft: &mut Draft, to: PatchId, way: WayBack) {
 
 /// The manifests that are ways back, and no releases to the studio.
 pub(super) fn manifests(ledger: &Ledger) -> BTreeSet<PatchId> {
-    ledger.releases().flat_map(|(_, it)| &it.ways_back).map(|it| it.manifest).collect()
+    ledger.releases().flat_map(|(_, it)| it.ways_back()).map(|it| it.manifest).collect()
 }
 
 /// Has a channel that has just changed offer the way to its live release from the one that players may have to leave:
@@ -50,7 +50,7 @@ pub(super) fn offer(
     (file, before): (&str, &ChannelState),
 ) -> Option<()> {
     let state = draft.channel(file)?.clone();
-    let (live, to) = (state.live?, draft.release(state.live?)?.clone());
+    let (live, to) = (state.live?, draft.release(state.live?)?.to_entry());
     let mut left = [state.next, before.live, before.next].into_iter().flatten();
     let way = left.find_map(|from| to.ways_back.iter().find(|it| it.from == from))?;
     if state.way_back == Some(*way) || draft.withdrawal(way.manifest).is_some() {

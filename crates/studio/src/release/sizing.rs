@@ -1,4 +1,4 @@
-//! How many culprits a key interval leaves time for. It is a rule of thumb: see docs/capacity.md.
+//! How many culprits a key interval leaves time for. It is a rule of thumb: see docs/guide/capacity.md.
 
 use std::time::Duration;
 

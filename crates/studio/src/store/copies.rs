@@ -6,7 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use patchswarm_store::{End, Polled, Store, Version};
+use bytes::Bytes;
+use patchswarm_store::{Polled, Store, Version};
 use patchswarm_trust::{ChannelFile, Ledger, Relation};
 
 use super::in_lanes;
@@ -16,8 +17,7 @@ use crate::Error;
 const BESIDE_OBJECTS: &str = "objects.statement";
 
 /// A copy's last bytes hold its ledger's signature and renewal, which tell it from every other ledger. A copy that is
-/// longer than the second of these is known by them, and is read whole only if they differ.
-const END_LEN: usize = 256;
+/// longer than this is [recognised](Store::recognise), and is read whole only if that fails.
 const READ_WHOLE_MAX: usize = 32 << 10;
 
 /// Each lost swap of a copy is another command's write of a ledger that is about as new.
@@ -45,8 +45,8 @@ struct Seen {
 /// A ledger, with its bytes in the two forms that copies have.
 struct Content<'a> {
     ledger: &'a Ledger,
-    bare: Vec<u8>,
-    as_channel: Vec<u8>,
+    bare: Bytes,
+    as_channel: Bytes,
 }
 
 impl CopyFiles {
@@ -141,7 +141,8 @@ fn advance(
             return Ok(seen);
         }
         let write = |content: &Content| {
-            let version = store.swap(name, seen.version.as_ref(), content.bytes_for(name))?;
+            let version =
+                store.swap(name, seen.version.as_ref(), content.bytes_for(name).clone())?;
             let ledger = Some(content.ledger.clone());
             Ok::<_, Error>(version.is_some().then_some(Seen { version, ledger }))
         };
@@ -173,7 +174,7 @@ impl Seen {
             Polled::Unchanged => self,
             Polled::Missing => Self::default(),
             Polled::Changed(stored) => {
-                let known = expected.filter(|it| it.bytes_for(name) == stored.bytes);
+                let known = expected.filter(|it| *it.bytes_for(name) == stored.bytes);
                 let ledger = known.map(|it| it.ledger.clone());
                 let ledger = ledger.or_else(|| Ledger::from_copy(&stored.bytes).ok());
                 Self { version: Some(stored.version), ledger }
@@ -191,25 +192,18 @@ impl Seen {
 impl<'a> Content<'a> {
     fn of(ledger: &'a Ledger) -> Result<Self, Error> {
         let as_channel = ChannelFile { ledger: ledger.clone(), hints: Vec::new() }.to_bytes()?;
-        Ok(Self { ledger, bare: ledger.to_bytes(), as_channel })
+        Ok(Self { ledger, bare: ledger.to_shared(), as_channel: as_channel.into() })
     }
 
-    /// The copy, if it is long and its end shows that it has this ledger.
+    /// The copy, if it is long and has this ledger.
     fn recognise(&self, store: &Store, name: &str) -> Result<Option<Seen>, Error> {
         let expected = self.bytes_for(name);
-        let end =
-            if expected.len() > READ_WHOLE_MAX { store.read_end(name, END_LEN)? } else { None };
-        let is_ours = |end: &End| {
-            end.file_len == expected.len() as u64
-                && end.bytes.len() == END_LEN
-                && expected.ends_with(&end.bytes)
-        };
-        Ok(end
-            .filter(is_ours)
-            .map(|end| Seen { version: Some(end.version), ledger: Some(self.ledger.clone()) }))
+        let version =
+            if expected.len() > READ_WHOLE_MAX { store.recognise(name, expected)? } else { None };
+        Ok(version.is_some().then(|| Seen { version, ledger: Some(self.ledger.clone()) }))
     }
 
-    fn bytes_for(&self, name: &str) -> &[u8] {
+    fn bytes_for(&self, name: &str) -> &Bytes {
         if name.ends_with(".statement") { &self.bare } else { &self.as_channel }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use patchswarm_runtime::files;
 use patchswarm_store::{Address, Polled, S3Settings, Settings, Store, Traffic, Version};
-use patchswarm_trust::{Hint, Ledger, Manifest, PatchId, WebUrl};
+use patchswarm_trust::{Access, Hint, Ledger, Manifest, PatchId, WebUrl};
 
 use self::copies::CopyFiles;
 use crate::change::{Copies, Home, Swap};
@@ -64,7 +64,8 @@ impl NamedStore {
                 store: named.address.parse().map_err(|_| NamedError::UnknownAddress)?,
                 url: named.url.clone(),
                 direct: named.direct.clone(),
-                open: named.is_open,
+                open: named.access == Access::Open,
+                cdn_without_ticket: named.access == Access::CdnWithoutTicket,
                 exclude: Vec::new(),
                 valid: None,
                 time_servers: Vec::new(),
@@ -165,7 +166,7 @@ impl NamedStore {
             Polled::Unchanged => {}
             Polled::Missing => self.current = None,
             Polled::Changed(stored) => {
-                let ledger = match Ledger::from_bytes(&stored.bytes) {
+                let ledger = match Ledger::from_shared(&stored.bytes) {
                     Ok(ledger) => Some(self.ensure_ours(ledger)?),
                     Err(reason @ patchswarm_trust::LedgerError::Newer) => return Err(reason.into()),
                     Err(_) => None,
@@ -221,7 +222,7 @@ impl Home for NamedStore {
 
     fn swap(&mut self, next: &Ledger) -> Result<Swap, Error> {
         let expected = self.current.as_ref().map(|it| &it.version);
-        let Some(version) = self.store.swap(Store::LEDGER, expected, &next.to_bytes())? else {
+        let Some(version) = self.store.swap(Store::LEDGER, expected, next.to_shared())? else {
             return Ok(Swap::Lost);
         };
         self.current = Some(Current { ledger: Some(next.clone()), version });

@@ -3,10 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::entries::{ChannelState, Entries, OpenPush, ReleaseEntry, Servers};
+use super::entries::{ChannelState, Entries, OpenPush, Servers};
 use super::error::{LISTED_MAX, LedgerError};
 use super::history::{ChangeId, History};
 use super::keys::{Amnesty, KeyRole, Keys};
+use super::releases::{KeptRelease, ReleaseEntry};
 use super::signed::{Body, Ledger, SignedKeys};
 use super::table::{Branches, Side};
 use crate::{Deadline, Game, Identity, PatchId, PeerId, Statement, Unlocking};
@@ -212,11 +213,11 @@ impl Draft {
 
     /// A build that is withdrawn for good is so under its later ids too, even one that a fork has brought.
     fn withdraw_successors(&mut self, signer: &Identity) {
-        let final_reason = |old: &PatchId| {
-            self.withdrawal(*old)?.reason_for(*old).filter(|it| *it != Self::REISSUE_REASON)
+        let final_reason = |old: PatchId| {
+            self.withdrawal(old)?.reason_for(old).filter(|it| *it != Self::REISSUE_REASON)
         };
         let withdrawals = self.releases().filter_map(|(patch, entry)| {
-            let reason = entry.predecessors.iter().find_map(final_reason)?;
+            let reason = entry.predecessors().find_map(final_reason)?;
             Some((patch, Statement::withdrawal(patch, signer, reason).ok()?))
         });
         for (patch, withdrawal) in Vec::from_iter(withdrawals) {
@@ -247,7 +248,7 @@ impl Draft {
         let named = BTreeSet::from_iter(self.channels().flat_map(|(_, it)| it.named()));
         let outdated =
             self.releases().filter(|(id, it)| named.contains(id) == it.left_ms.is_some());
-        for (patch, entry) in Vec::from_iter(outdated.map(|(patch, it)| (patch, it.clone()))) {
+        for (patch, entry) in Vec::from_iter(outdated.map(|(patch, it)| (patch, it.to_entry()))) {
             let left_ms = entry.left_ms.is_none().then_some(now_ms);
             self.set_release(patch, ReleaseEntry { left_ms, ..entry });
         }
@@ -402,33 +403,33 @@ impl Draft {
     }
 
     /// See [`Ledger::release`].
-    pub fn release(&self, patch: PatchId) -> Option<&ReleaseEntry> {
-        self.entries.releases.get(&patch)
+    pub fn release(&self, patch: PatchId) -> Option<KeptRelease<'_>> {
+        self.entries.releases.get(patch)
     }
 
     /// See [`Ledger::releases`].
-    pub fn releases(&self) -> impl Iterator<Item = (PatchId, &ReleaseEntry)> {
-        self.entries.releases.iter().map(|(patch, entry)| (*patch, entry))
+    pub fn releases(&self) -> impl Iterator<Item = (PatchId, KeptRelease<'_>)> {
+        self.entries.releases.iter()
     }
 
     /// Keeps a release. One that a granted or a retired key has signed counts only while it is kept.
     pub fn set_release(&mut self, patch: PatchId, entry: ReleaseEntry) {
-        self.entries.releases.set(patch, entry, self.change);
+        self.entries.releases.set(patch, &entry, self.change);
     }
 
     /// Notes that the kept release `new` has the build of `old`, signed again.
     pub fn note_reissue(&mut self, old: PatchId, new: PatchId) {
         let mut predecessors =
-            self.release(old).map_or_else(Vec::new, |it| it.predecessors.clone());
+            self.release(old).map_or_else(Vec::new, |it| it.predecessors().collect());
         predecessors.push(old);
-        if let Some(entry) = self.release(new).cloned() {
+        if let Some(entry) = self.release(new).map(KeptRelease::to_entry) {
             self.set_release(new, ReleaseEntry { predecessors, ..entry });
         }
     }
 
     /// Forgets a release and its amendments. Its withdrawal stays.
     pub fn remove_release(&mut self, patch: PatchId) {
-        self.entries.releases.remove(&patch);
+        self.entries.releases.remove(patch);
         self.entries.servers.remove(&patch);
         self.entries.deadlines.remove(&patch);
         self.entries.unlocks.remove(&patch);

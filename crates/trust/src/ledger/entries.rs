@@ -6,9 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use super::error::{LISTED_MAX, LedgerError, check_count, check_name, check_text};
 use super::history::ChangeId;
+use super::reader::{Reader, append};
+use super::releases::{Releases, WayBack};
 use super::table::{Branches, Table};
 use crate::domain::Derive;
-use crate::{Deadline, MIRRORS_MAX, ORIGINS_MAX, PatchId, PeerId, TermsError, Unlocking};
+use crate::{Deadline, MIRRORS_MAX, ORIGINS_MAX, PatchId, TermsError, Unlocking};
 
 /// Which releases one channel names.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,42 +68,6 @@ pub struct Imported {
     pub serial: u64,
 }
 
-/// A release that the studio keeps.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReleaseEntry {
-    /// What players are told that it is called.
-    pub version: String,
-    /// The order of releases.
-    pub number: u64,
-    /// The key that has signed its manifest.
-    pub signer: PeerId,
-    /// The Unix time at which it was entered, in milliseconds.
-    pub added_ms: u64,
-    /// Since when no channel has named it. Signing a ledger keeps this up to date.
-    pub left_ms: Option<u64>,
-    /// The deltas that lead back to it from later releases.
-    pub ways_back: Vec<WayBack>,
-    /// The ids that its build had before revocations signed it again.
-    pub predecessors: Vec<PatchId>,
-}
-
-impl ReleaseEntry {
-    /// A release as it is first entered.
-    pub fn new(version: String, number: u64, signer: PeerId, added_ms: u64) -> Self {
-        let (left_ms, ways_back, predecessors) = Default::default();
-        Self { version, number, signer, added_ms, left_ms, ways_back, predecessors }
-    }
-}
-
-/// A delta back. It is listed under the release that it leads to, and so outlasts the later one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WayBack {
-    /// The later release, whose build the delta reads.
-    pub from: PatchId,
-    /// A manifest of the earlier build, which has the delta.
-    pub manifest: PatchId,
-}
-
 /// Replaces the lists of servers in one manifest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Servers {
@@ -128,10 +94,10 @@ pub struct OpenPush {
     pub began_ms: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Entries {
     pub(super) channels: Table<String, ChannelState>,
-    pub(super) releases: Table<PatchId, ReleaseEntry>,
+    pub(super) releases: Releases,
     pub(super) servers: Table<PatchId, Servers>,
     pub(super) deadlines: Table<PatchId, Option<Deadline>>,
     pub(super) unlocks: Table<PatchId, Unlocking>,
@@ -243,10 +209,23 @@ impl Servers {
 }
 
 impl Entries {
+    pub(super) fn read(reader: &mut Reader) -> Result<Self, LedgerError> {
+        let (channels, releases) = (reader.value()?, Releases::read(reader)?);
+        let (servers, deadlines, unlocks, pushes) = reader.value()?;
+        Ok(Self { channels, releases, servers, deadlines, unlocks, pushes })
+    }
+
+    pub(super) fn write(&self, file: &mut Vec<u8>) {
+        let Self { channels, releases, servers, deadlines, unlocks, pushes } = self;
+        append(file, channels);
+        releases.write(file);
+        append(file, &(servers, deadlines, unlocks, pushes));
+    }
+
     /// Takes each entry from the branch whose change the other has not seen.
     pub(super) fn fold(&mut self, theirs: &Self, branches: &Branches) {
         self.channels.fold(&theirs.channels, branches, ChannelState::reconciled);
-        self.releases.fold(&theirs.releases, branches, |ours, theirs| branches.later(ours, theirs));
+        self.releases.fold(&theirs.releases, branches);
         // An amendment outranks any import, and of two imports the higher serial wins.
         let rank = |servers: &Servers| servers.imported.unwrap_or(u64::MAX);
         self.servers.fold(&theirs.servers, branches, |ours, theirs| {
@@ -268,7 +247,7 @@ impl Entries {
             check_name(name)?;
             channel.check()?;
         }
-        self.releases.iter().try_for_each(|(_, release)| check_text(&release.version))?;
+        self.releases.check()?;
         self.pushes.iter().try_for_each(|(_, push)| check_text(&push.version))?;
         self.servers.iter().try_for_each(|(_, servers)| servers.check())
     }

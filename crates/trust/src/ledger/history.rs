@@ -2,9 +2,12 @@
 
 use std::fmt;
 
+use bytes::Bytes;
 use rand::CryptoRng;
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
+
+use super::error::LedgerError;
+use super::reader::Reader;
 
 /// Names one command's change. It is drawn before the change is made, so that a command can tell
 /// from a ledger's history whether its swap has landed.
@@ -32,12 +35,24 @@ impl fmt::Debug for ChangeId {
     }
 }
 
-/// In ascending order, as in the file. A game gathers tens of thousands, so they are read and written in one piece.
-#[derive(Clone, Debug, Default)]
-pub(super) struct History(Vec<[u8; 16]>);
+/// In ascending order. A game gathers tens of thousands, so they stay in the bytes of the file.
+#[derive(Clone, Debug, Default, Serialize)]
+pub(super) struct History(Bytes);
 
 impl History {
+    pub(super) fn read(reader: &mut Reader) -> Result<Self, LedgerError> {
+        let bytes = reader.bytes()?;
+        match bytes.as_chunks() {
+            (changes, []) if changes.is_sorted_by(|a, b| order(a) < order(b)) => Ok(Self(bytes)),
+            _ => Err(LedgerError::Malformed),
+        }
+    }
+
     pub(super) fn len(&self) -> usize {
+        self.changes().len()
+    }
+
+    pub(super) fn byte_len(&self) -> usize {
         self.0.len()
     }
 
@@ -46,41 +61,36 @@ impl History {
     }
 
     pub(super) fn contains(&self, change: &ChangeId) -> bool {
-        self.0.binary_search(&change.0).is_ok()
+        self.changes().binary_search(&change.0).is_ok()
     }
 
     /// Adds a ledger's own `change`, and the `earlier` ones.
     pub(super) fn add(&mut self, earlier: &Self, change: ChangeId) {
-        self.0.reserve(earlier.len() + 1);
-        self.0.extend_from_slice(&earlier.0);
-        if self.len() > earlier.len() {
+        if self.is_empty() {
+            self.clone_from(earlier);
+        } else if !self.has_all_of(earlier) {
+            let mut both = [self.changes(), earlier.changes()].concat();
             // This sort merges the two runs.
-            self.0.sort_by_key(order);
-            self.0.dedup();
+            both.sort_by_key(order);
+            both.dedup();
+            self.0 = both.into_flattened().into();
         }
-        if let Err(place) = self.0.binary_search(&change.0) {
-            self.0.insert(place, change.0);
+        if let Err(place) = self.changes().binary_search(&change.0) {
+            let (before, after) = self.changes().split_at(place);
+            self.0 = [before, &[change.0], after].concat().into_flattened().into();
         }
+    }
+
+    fn has_all_of(&self, other: &Self) -> bool {
+        let mut ours = self.changes().iter();
+        other.changes().iter().all(|theirs| ours.any(|it| it == theirs))
+    }
+
+    fn changes(&self) -> &[[u8; 16]] {
+        self.0.as_chunks().0
     }
 }
 
 fn order(change: &[u8; 16]) -> u128 {
     u128::from_be_bytes(*change)
-}
-
-impl Serialize for History {
-    fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
-        output.serialize_bytes(self.0.as_flattened())
-    }
-}
-
-impl<'de> Deserialize<'de> for History {
-    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
-        match <&[u8]>::deserialize(input)?.as_chunks() {
-            (changes, []) if changes.is_sorted_by(|a, b| order(a) < order(b)) => {
-                Ok(Self(changes.into()))
-            }
-            _ => Err(D::Error::custom("the changes are not whole, or not in order")),
-        }
-    }
 }

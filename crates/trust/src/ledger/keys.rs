@@ -65,10 +65,28 @@ pub struct NamedStore {
     pub url: String,
     /// Serves them with no cache, so that a read there can confirm a release.
     pub direct: Option<String>,
-    /// Whether players with no ticket may fetch from the web.
-    pub is_open: bool,
+    /// What a player needs a ticket for.
+    pub access: Access,
     /// The URLs at which the studio's service gives tickets. Players send their login tokens nowhere else.
     pub services: Vec<String>,
+}
+
+impl NamedStore {
+    /// The ledger's URL at the store's direct address, if it has one.
+    pub fn direct_ledger(&self) -> Option<String> {
+        Some(crate::WebUrl::parse(self.direct.as_deref()?).ok()?.inside("ledger").to_string())
+    }
+}
+
+/// What a player of a game in a store needs a ticket for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Access {
+    /// For every download.
+    Tickets,
+    /// For nothing. Releases are pushed as [open](crate::Terms::open) ones.
+    Open,
+    /// For the swarm. An update with no ticket uses the CDN.
+    CdnWithoutTicket,
 }
 
 /// A span of [dates](crate::Date) whose expulsions the owner has voided.

@@ -8,11 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use super::error::LedgerError;
 use super::keys::KeyRole;
-use super::signed::{Ledger, Relation, take};
+use super::reader::{Reader, append};
+use super::signed::{Ledger, Relation, SHORT_PARTS_LEN};
 use crate::{Digest, Game, PatchId, PeerId, Statement};
 
 const FILE_LABEL: &[u8] = b"patchswarm memory 1\n";
 const ANY_VERSION: &[u8] = b"patchswarm memory ";
+/// The label and a hash of the body come first.
+const BODY_START: usize = FILE_LABEL.len() + size_of::<Digest>();
 /// The forks that are kept for the studio's next command. The stops of any further ones still count.
 const FORKS_MAX: usize = 2;
 
@@ -201,41 +204,50 @@ impl Memory {
 
     /// The memory as a file, with a hash by which damage shows.
     pub fn to_bytes(&self) -> Vec<u8> {
-        // serde would write a `Vec` a byte at a time.
-        let file = |it: &Ledger| Bytes::from(it.to_bytes());
-        let (ledger, forks) =
-            (self.ledger().map(file), Vec::from_iter(self.forks.iter().map(file)));
-        let body = postcard::to_stdvec(&(&self.stops, ledger, forks)).expect("plain data");
-        [FILE_LABEL, &Digest::of(&body).0, &body].concat()
+        let ledger = self.ledger().map(Ledger::to_shared);
+        let forks = Vec::from_iter(self.forks.iter().map(Ledger::to_shared));
+        let ledgers_len: usize = ledger.iter().chain(&forks).map(Bytes::len).sum();
+        let mut file = Vec::with_capacity(ledgers_len + SHORT_PARTS_LEN);
+        file.extend(FILE_LABEL.iter().chain(&[0; 32]));
+        append(&mut file, &(&self.stops, ledger, forks));
+        let hash = Digest::of(&file[BODY_START..]);
+        file[FILE_LABEL.len()..BODY_START].copy_from_slice(&hash.0);
+        file
     }
 
     /// Reads such a file. Nothing signs its loose stops, so it must come from our own disk.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, LedgerError> {
-        let whole = bytes.strip_prefix(ANY_VERSION).and_then(|rest| {
+        Self::from_shared(&Bytes::copy_from_slice(bytes))
+    }
+
+    /// The same with no copy, since the memory keeps these bytes.
+    pub fn from_shared(file: &Bytes) -> Result<Self, LedgerError> {
+        // An update reads its install's memory and its peer's again and again, so the last two are kept. They come
+        // from our own disk, so no stranger decides what that costs.
+        static LAST: Mutex<[Option<(Bytes, Memory)>; 2]> = Mutex::new([None, None]);
+        let last = || LAST.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, memory)) = last().iter().flatten().find(|it| it.0 == file) {
+            return Ok(memory.clone());
+        }
+        let memory = Self::read(file)?;
+        let mut last = last();
+        *last = [Some((file.clone(), memory.clone())), last[0].take()];
+        Ok(memory)
+    }
+
+    fn read(file: &Bytes) -> Result<Self, LedgerError> {
+        let version = file.strip_prefix(ANY_VERSION).and_then(|rest| {
             let (version, rest) = rest.split_first_chunk::<2>()?;
             let (hash, body) = rest.split_first_chunk()?;
-            (Digest::of(body).0 == *hash).then_some((version, body))
+            (Digest::of(body).0 == *hash).then_some(version)
         });
-        let (version, body) = whole.ok_or(LedgerError::Malformed)?;
-        if !FILE_LABEL.ends_with(version) {
+        if !FILE_LABEL.ends_with(version.ok_or(LedgerError::Malformed)?) {
             return Err(LedgerError::Newer);
         }
-        let ((stops, ledger, forks), []) = take::<(Stops, Option<&[u8]>, Vec<&[u8]>)>(body)? else {
-            return Err(LedgerError::Malformed);
-        };
-        let ledger = ledger.map(Ledger::from_bytes).transpose()?;
-        ledger.iter().for_each(hold_on_to);
-        let forks = forks.into_iter().map(Ledger::from_bytes).collect::<Result<_, _>>()?;
-        Ok(Self { stops, ledger, forks })
-    }
-}
-
-/// An update reads its install's memory and its peer's again and again. Their ledgers are not checked again for as
-/// long as they are held. Only our own disk's are held here, so no stranger decides what that costs.
-fn hold_on_to(ledger: &Ledger) {
-    static HELD: Mutex<[Option<Ledger>; 2]> = Mutex::new([None, None]);
-    let mut held = HELD.lock().unwrap_or_else(PoisonError::into_inner);
-    if held[0].as_ref() != Some(ledger) {
-        *held = [Some(ledger.clone()), held[0].take()];
+        let (stops, ledger, forks): (_, Option<&[u8]>, Vec<&[u8]>) =
+            Reader::at(file, BODY_START).last()?;
+        let read = |bytes| Ledger::from_shared(&file.slice_ref(bytes));
+        let ledger = ledger.map(read).transpose()?;
+        Ok(Self { stops, ledger, forks: forks.into_iter().map(read).collect::<Result<_, _>>()? })
     }
 }

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::entries::{ChannelState, Entries, OpenPush, ReleaseEntry, Servers};
+use super::entries::{ChannelState, Entries, OpenPush, Servers};
 use super::error::LedgerError;
 use super::history::{ChangeId, History};
 use super::keys::{KeyRole, Keys};
+use super::reader::{Reader, append};
+use super::releases::KeptRelease;
 use crate::domain::{Derive, GamePart, Message};
 use crate::{Deadline, Digest, Game, Identity, PatchId, PeerId, Signature, Statement, Unlocking};
 
@@ -19,6 +22,9 @@ const ANY_VERSION: &[u8] = b"patchswarm ledger ";
 
 /// See [`recent`]. A player meets its own ledger, the channel's, and those beside the manifest and the objects.
 const RECENT_MAX: usize = 8;
+
+/// The room that a new file gets for all but its history and releases. It grows if that is too little.
+pub(super) const SHORT_PARTS_LEN: usize = 8 << 10;
 
 /// A ledger whose signatures and limits have been checked. Cheap to clone.
 ///
@@ -67,11 +73,13 @@ pub enum Relation {
 struct Checked {
     body: Body,
     hash: Digest,
-    /// The label, the body and the signature, exactly as they were read.
-    bytes: Vec<u8>,
+    /// The whole file, exactly as it was first read. The body's long parts lie in it.
+    file: Bytes,
+    /// The length of the label, the body and the signature. A renewal follows them.
+    signed_len: usize,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(super) struct Body {
     pub(super) game: Game,
     pub(super) keys: SignedKeys,
@@ -98,36 +106,44 @@ struct Renewal {
     signature: Signature,
 }
 
-/// The ledgers that were last checked. A command meets a few ledgers in many files, and 5,000 releases take a
-/// millisecond or two to read, so the very bytes of one that is still held are not checked again.
+/// The ledgers that were last checked. A command meets a few ledgers in many files, and 5,000 releases take half a
+/// millisecond to check, so the very bytes of one that is still held are not checked again.
 fn recent() -> MutexGuard<'static, Vec<Weak<Checked>>> {
     static RECENT: Mutex<Vec<Weak<Checked>>> = Mutex::new(Vec::new());
     RECENT.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Checked {
-    /// `file` begins with the label.
-    fn at_the_start_of(file: &[u8]) -> Result<Arc<Self>, LedgerError> {
+    /// `file` begins with the label. `share` gives the same bytes, to keep.
+    fn at_the_start_of(
+        file: &[u8],
+        share: impl FnOnce() -> Bytes,
+    ) -> Result<Arc<Self>, LedgerError> {
         let held = Vec::from_iter(recent().iter().filter_map(Weak::upgrade));
-        if let Some(held) = held.into_iter().find(|held| file.starts_with(&held.bytes)) {
+        if let Some(held) = held.into_iter().find(|held| file.starts_with(held.signed())) {
             return Ok(held);
         }
-        let rest = &file[FILE_LABEL.len()..];
-        let (body, after_body) = take::<Body>(rest)?;
-        let (signature, after_signature) = take::<Signature>(after_body)?;
-        let hash = body_hash(&rest[..rest.len() - after_body.len()]);
+        let file = share();
+        let mut reader = Reader::at(&file, FILE_LABEL.len());
+        let body = Body::read(&mut reader)?;
+        let hash = body_hash(&reader.since(FILE_LABEL.len()));
+        let signature = reader.value()?;
         let is_signed = body.signer.verify(&Message::game(GamePart::Ledger, &hash), &signature);
         if is_signed.is_err() || !body.game.is_valid() || !body.keys.is_signed(&body.game) {
             return Err(LedgerError::Signature);
         }
         body.check()?;
-        let bytes = file[..file.len() - after_signature.len()].to_vec();
-        let checked = Arc::new(Self { body, hash, bytes });
+        let signed_len = reader.offset();
+        let checked = Arc::new(Self { body, hash, file, signed_len });
         let mut recent = recent();
         recent.retain(|it| it.strong_count() > 0);
         recent.insert(0, Arc::downgrade(&checked));
         recent.truncate(RECENT_MAX);
         Ok(checked)
+    }
+
+    fn signed(&self) -> &[u8] {
+        &self.file[..self.signed_len]
     }
 }
 
@@ -145,14 +161,23 @@ impl Ledger {
 
     /// Reads and checks a ledger's file.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, LedgerError> {
+        Self::read(bytes, || Bytes::copy_from_slice(bytes))
+    }
+
+    /// The same with no copy, since the ledger keeps these bytes.
+    pub fn from_shared(bytes: &Bytes) -> Result<Self, LedgerError> {
+        Self::read(bytes, || bytes.clone())
+    }
+
+    fn read(bytes: &[u8], share: impl FnOnce() -> Bytes) -> Result<Self, LedgerError> {
         if !bytes.starts_with(FILE_LABEL) {
             let is_newer = Self::looks_like_file(bytes) && bytes.len() > FILE_LABEL.len();
             return Err(if is_newer { LedgerError::Newer } else { LedgerError::Malformed });
         } else if bytes.len() > Self::LEN_MAX {
             return Err(LedgerError::TooLong);
         }
-        let checked = Checked::at_the_start_of(bytes)?;
-        let (renewal, []) = take::<Option<Renewal>>(&bytes[checked.bytes.len()..])? else {
+        let checked = Checked::at_the_start_of(bytes, share)?;
+        let (renewal, []) = take::<Option<Renewal>>(&bytes[checked.signed_len..])? else {
             return Err(LedgerError::Malformed);
         };
         if bytes.len() > checked.body.len_max() {
@@ -168,15 +193,19 @@ impl Ledger {
 
     pub(super) fn sign(body: Body, signer: &Identity) -> Result<Self, LedgerError> {
         body.check()?;
-        let bytes = postcard::to_extend(&body, FILE_LABEL.to_vec()).expect("plain data");
-        let hash = body_hash(&bytes[FILE_LABEL.len()..]);
-        let signature = signer.sign(&Message::game(GamePart::Ledger, &hash));
-        let bytes = postcard::to_extend(&signature, bytes).expect("plain data");
+        let long_parts = body.history.byte_len() + body.entries.releases.byte_len();
+        let mut file = Vec::with_capacity(long_parts + SHORT_PARTS_LEN);
+        file.extend_from_slice(FILE_LABEL);
+        body.write(&mut file);
+        let hash = body_hash(&file[FILE_LABEL.len()..]);
+        append(&mut file, &signer.sign(&Message::game(GamePart::Ledger, &hash)));
+        let (signed_len, renewal) = (file.len(), None);
         // A renewal must still fit.
-        if bytes.len() + size_of::<Renewal>() * 2 > body.len_max() {
+        if signed_len + size_of::<Renewal>() * 2 > body.len_max() {
             return Err(LedgerError::TooLong);
         }
-        Ok(Self { checked: Arc::new(Checked { body, hash, bytes }), renewal: None })
+        append(&mut file, &renewal);
+        Ok(Self { checked: Checked { body, hash, file: file.into(), signed_len }.into(), renewal })
     }
 
     /// The ledger as a file.
@@ -184,18 +213,33 @@ impl Ledger {
         self.after(&[])
     }
 
+    /// The same, with no copy unless its renewal is new.
+    pub fn to_shared(&self) -> Bytes {
+        let Checked { file, signed_len, .. } = &*self.checked;
+        if file[*signed_len..] == self.tail() { file.clone() } else { self.to_bytes().into() }
+    }
+
     /// `head`, and then that file, with room for a short tail. A ledger may have megabytes, so they are copied once.
     pub(super) fn after(&self, head: &[u8]) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(head.len() + self.checked.bytes.len() + 4096);
-        bytes.extend_from_slice(head);
-        bytes.extend_from_slice(&self.checked.bytes);
-        postcard::to_extend(&self.renewal, bytes).expect("plain data")
+        let mut bytes = Vec::with_capacity(head.len() + self.checked.signed_len + SHORT_PARTS_LEN);
+        [head, self.checked.signed(), &self.tail()].iter().for_each(|it| bytes.extend(*it));
+        bytes
     }
 
     /// At most `len` bytes of that file, from `offset` on.
     pub fn bytes_from(&self, offset: usize, len: usize) -> Vec<u8> {
-        let renewal = postcard::to_stdvec(&self.renewal).expect("plain data");
-        self.checked.bytes.iter().chain(&renewal).skip(offset).take(len).copied().collect()
+        self.checked.signed().iter().chain(&self.tail()).skip(offset).take(len).copied().collect()
+    }
+
+    /// Tells this ledger's file from every other, and takes no time to compute.
+    pub fn fingerprint(&self) -> Digest {
+        let signature = self.checked.signed().last_chunk::<64>().expect("it ends so");
+        Digest::of(&[&self.checked.hash.0[..], signature, &self.tail()].concat())
+    }
+
+    /// What follows the signature.
+    fn tail(&self) -> Vec<u8> {
+        postcard::to_stdvec(&self.renewal).expect("plain data")
     }
 
     /// Which ledger this is.
@@ -210,8 +254,7 @@ impl Ledger {
 
     /// What to announce.
     pub fn head(&self) -> LedgerHead {
-        let renewal = postcard::to_stdvec(&self.renewal).expect("plain data");
-        let len = (self.checked.bytes.len() + renewal.len()) as u32;
+        let len = (self.checked.signed_len + self.tail().len()) as u32;
         LedgerHead { id: self.id(), change: self.change(), renewed_ms: self.renewed_ms(), len }
     }
 
@@ -264,13 +307,13 @@ impl Ledger {
     }
 
     /// The release, if the studio keeps it.
-    pub fn release(&self, patch: PatchId) -> Option<&ReleaseEntry> {
-        self.body().entries.releases.get(&patch)
+    pub fn release(&self, patch: PatchId) -> Option<KeptRelease<'_>> {
+        self.body().entries.releases.get(patch)
     }
 
     /// Every kept release, in the order of their ids.
-    pub fn releases(&self) -> impl Iterator<Item = (PatchId, &ReleaseEntry)> {
-        self.body().entries.releases.iter().map(|(patch, entry)| (*patch, entry))
+    pub fn releases(&self) -> impl Iterator<Item = (PatchId, KeptRelease<'_>)> {
+        self.body().entries.releases.iter()
     }
 
     /// The servers that have replaced those in the release's manifest.
@@ -391,6 +434,20 @@ impl Ledger {
 }
 
 impl Body {
+    fn read(reader: &mut Reader) -> Result<Self, LedgerError> {
+        let (game, keys, change) = reader.value()?;
+        let (history, withdrawals) = (History::read(reader)?, reader.value()?);
+        let (entries, (signer, signed_ms)) = (Entries::read(reader)?, reader.value()?);
+        Ok(Self { game, keys, change, history, withdrawals, entries, signer, signed_ms })
+    }
+
+    fn write(&self, file: &mut Vec<u8>) {
+        let Self { game, keys, change, history, withdrawals, entries, signer, signed_ms } = self;
+        append(file, &(game, keys, change, history, withdrawals));
+        entries.write(file);
+        append(file, &(signer, signed_ms));
+    }
+
     fn len_max(&self) -> usize {
         if self.signer == self.game.owner() { Ledger::LEN_MAX } else { Ledger::GRANTED_LEN_MAX }
     }

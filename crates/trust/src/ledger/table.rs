@@ -10,7 +10,7 @@ use super::history::{ChangeId, History};
 
 /// Entries of one kind, each with the change that set it, in the ascending order of their keys.
 ///
-/// There may be thousands of releases, and most changes touch none. So a draft shares the list until it does.
+/// A draft shares the list until it changes it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Table<K, V>(Arc<Vec<(K, ChangeId, V)>>);
 
@@ -57,6 +57,10 @@ impl<K, V> Default for Table<K, V> {
 }
 
 impl<K: Ord + Clone, V: Clone> Table<K, V> {
+    pub(super) fn of_sorted(entries: impl Iterator<Item = (K, ChangeId, V)>) -> Self {
+        Self(Vec::from_iter(entries).into())
+    }
+
     pub(super) fn get<Q: Ord + ?Sized>(&self, key: &Q) -> Option<&V>
     where
         K: Borrow<Q>,

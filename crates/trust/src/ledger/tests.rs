@@ -402,7 +402,7 @@ fn a_games_ticket_admits_to_its_channels_releases_from_before_its_expiry() {
 #[test]
 fn a_granted_key_leaves_the_owner_room_to_follow() {
     let fill = |draft: &mut Draft| {
-        let entry = draft.release(release(1).id()).unwrap().clone();
+        let entry = draft.release(release(1).id()).unwrap().to_entry();
         for number in 0..=Ledger::GRANTED_LEN_MAX / 2000 {
             let patch = PatchId(crate::Digest::of(&number.to_le_bytes()).0);
             draft.set_release(patch, ReleaseEntry { version: "x".repeat(2000), ..entry.clone() });

@@ -1,5 +1,7 @@
 //! Which paths mean the same, and nothing else, on Linux, macOS and Windows.
 
+use std::hash::{Hash, Hasher};
+
 use unicode_normalization::UnicodeNormalization;
 
 /// What common file systems allow one name, in bytes.
@@ -31,6 +33,22 @@ pub fn folded(path: &str) -> String {
         return path.to_ascii_uppercase();
     }
     path.nfd().flat_map(char::to_lowercase).flat_map(char::to_uppercase).nfd().collect()
+}
+
+/// A path that is compared as it is [`folded`], with no copy kept.
+#[derive(Eq)]
+pub(super) struct Folded<'p>(pub(super) &'p str);
+
+impl PartialEq for Folded<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        folded(self.0) == folded(other.0)
+    }
+}
+
+impl Hash for Folded<'_> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        folded(self.0).hash(hasher);
+    }
 }
 
 /// Windows' separator, its drive letters and streams, its wildcards, and what HFS+ skips.

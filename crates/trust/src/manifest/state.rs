@@ -92,12 +92,12 @@ impl Manifest {
         let mut named = self.origin_keys().chain([self.publisher(), self.terms().admission]);
         // A way back falls with its release at once, though a withdrawal may reach the ledger only later.
         let entry = self.ledger().and_then(|it| it.release(self.id()));
-        let is_stopped = |old: &PatchId| {
-            let reason = memory.withdrawal(*old).and_then(|it| it.reason_for(*old));
+        let is_stopped = |old: PatchId| {
+            let reason = memory.withdrawal(old).and_then(|it| it.reason_for(old));
             reason.is_some_and(|it| it != Draft::REISSUE_REASON)
         };
         self.withdrawal().is_some()
-            || entry.is_some_and(|it| it.predecessors.iter().any(is_stopped))
+            || entry.is_some_and(|it| it.predecessors().any(is_stopped))
             || named.any(|key| memory.is_revoked(key))
     }
 

@@ -6,9 +6,9 @@
 use std::collections::HashMap;
 
 use patchswarm_trust::{
-    ChangeId, ChannelState, Copies, Draft, Game, GrantedKey, Identity, Imported, Keeper, KeyRole,
-    Ledger, LedgerId, Manifest, Memory, Object, PatchId, Relation, ReleaseEntry, RosterOrigin,
-    Statement, Terms,
+    ChangeId, ChannelState, Copies, Draft, Game, GrantedKey, Identity, Imported, Keeper,
+    KeptRelease, KeyRole, Ledger, LedgerId, Manifest, Memory, Object, PatchId, Relation,
+    ReleaseEntry, RosterOrigin, Statement, Terms,
 };
 
 pub(crate) const CHANNELS: [&str; 2] = ["live.channel", "beta.channel"];
@@ -189,7 +189,7 @@ impl Rules {
 
     fn withdraw_provisionally(
         draft: &mut Draft,
-        is_meant: fn(&ReleaseEntry) -> bool,
+        is_meant: fn(KeptRelease) -> bool,
         signer: &Identity,
     ) {
         for patch in Vec::from_iter(draft.releases().filter(|it| is_meant(it.1)).map(|it| it.0)) {

@@ -1,6 +1,6 @@
 //! One version of a game: its files, folders and links.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use patchswarm_trust::{self as trust, Digest, EntryKind, Listing, ListingError, folded};
@@ -84,8 +84,35 @@ impl Build {
                 return Err(ListingError::Path { path: entry.path.clone(), reason }.into());
             }
         }
-        Listing::new(entries.iter().map(|entry| entry.as_plain()).collect())?;
+        let paths = entries.iter().map(|it| (&*it.path, it.kind == Kind::Folder));
+        Listing::objections_to(paths).next().map_or(Ok(()), Err)?;
         Ok(Self { entries, piece_len })
+    }
+
+    /// The build that has those of these entries which it `shares`, and the `others`.
+    ///
+    /// A shared file has been checked, and can only have lost its folder or clash with a name beside it. So the files
+    /// of folders that nothing else has changed are not checked again.
+    pub(super) fn varied(
+        &self,
+        shares: &[bool],
+        others: Vec<Arc<Entry>>,
+    ) -> Result<Self, FormatError> {
+        let (mut entries, mut changed) = (Vec::new(), HashSet::new());
+        for (place, entry) in self.entries.iter().enumerate() {
+            match shares.get(place) {
+                Some(true) => entries.push(entry.clone()),
+                _ => _ = changed.insert(&*entry.path),
+            }
+        }
+        changed.extend(others.iter().map(|it| it.folder()));
+        entries.extend(others.iter().cloned());
+        entries.sort_by(|a, b| a.path.cmp(&b.path));
+        Listing::check_len(entries.iter().map(|it| &*it.path))?;
+        let in_doubt =
+            entries.iter().filter(|it| it.kind == Kind::Folder || changed.contains(it.folder()));
+        Self::new(in_doubt.cloned().collect(), self.piece_len)?;
+        Ok(Self { entries, piece_len: self.piece_len })
     }
 
     /// Each folder comes before what it holds.
@@ -107,6 +134,27 @@ impl Build {
     pub fn find(&self, path: &str) -> Option<&Entry> {
         let place = self.entries.binary_search_by(|entry| entry.path.as_str().cmp(path));
         place.ok().map(|place| &*self.entries[place])
+    }
+
+    /// Gives the place of each path that it is asked for, if those rise. That is one walk for all of them.
+    pub(crate) fn finder(&self) -> impl FnMut(&str) -> Option<usize> {
+        let mut place = 0;
+        move |path| {
+            place += self.entries[place..].iter().take_while(|it| *it.path < *path).count();
+            self.entries.get(place).filter(|it| it.path == path).map(|_| place)
+        }
+    }
+
+    pub(crate) fn paths_not_in<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a str> {
+        let mut find = other.finder();
+        self.entries.iter().map(|it| &*it.path).filter(move |path| find(path).is_none())
+    }
+
+    /// All that it lists beneath this folder.
+    pub(crate) fn inside(&self, folder: &str) -> &[Arc<Entry>] {
+        let start = format!("{folder}/");
+        let after = &self.entries[self.entries.partition_point(|it| it.path < start)..];
+        &after[..after.partition_point(|it| it.path.starts_with(&start))]
     }
 
     /// Its files and links.
@@ -178,6 +226,11 @@ impl TryFrom<(u32, Vec<Arc<Entry>>)> for Build {
 }
 
 impl Entry {
+    /// The path of the folder that holds it, which is empty for the root.
+    fn folder(&self) -> &str {
+        self.path.rsplit_once('/').map_or("", |it| it.0)
+    }
+
     /// A file's length, or 0.
     pub fn size(&self) -> u64 {
         match self.kind {
@@ -191,6 +244,14 @@ impl Entry {
         match &self.kind {
             Kind::File { pieces, .. } => pieces,
             Kind::Folder | Kind::Link { .. } => &[],
+        }
+    }
+
+    /// Whether the two are the same but for their paths and modes.
+    pub(crate) fn has_contents_of(&self, other: &Self) -> bool {
+        match (&self.kind, &other.kind) {
+            (Kind::File { .. }, Kind::File { .. }) => self.hashes() == other.hashes(),
+            (ours, theirs) => ours == theirs,
         }
     }
 
@@ -255,6 +316,33 @@ mod tests {
         for target in outside {
             assert!(link_objection("lib/a", target).is_some(), "{target}");
         }
+    }
+
+    #[test]
+    fn a_varied_build_is_refused_just_when_the_same_entries_are() {
+        let entry = |path: &str| {
+            let kind =
+                if path.ends_with('/') { Kind::Folder } else { Kind::Link { target: "x".into() } };
+            Arc::new(Entry { path: path.trim_end_matches('/').into(), kind })
+        };
+        let new = Build::new(["a/", "a/b/", "a/b/c", "a/d", "e"].map(entry).into(), 1).unwrap();
+        let spare =
+            ["A/", "A/d", "a/", "a", "a/B", "a/b/C", "a/d", "a/d/f", "a/nul", "E", "g"].map(entry);
+        let mut taken = 0;
+        for choice in 0..1 << 16 {
+            let is_chosen = |place: usize| choice >> place & 1 == 1;
+            let chosen = |from, all: &[Arc<Entry>]| {
+                Vec::from_iter(
+                    (from..).zip(all).filter(|it| is_chosen(it.0)).map(|it| it.1.clone()),
+                )
+            };
+            let mut all = [chosen(0, new.entries()), chosen(5, &spare)].concat();
+            all.sort_by(|a, b| a.path.cmp(&b.path));
+            let varied = new.varied(&[0, 1, 2, 3, 4].map(is_chosen), chosen(5, &spare)).ok();
+            assert_eq!(varied, Build::new(all, 1).ok());
+            taken += usize::from(varied.is_some());
+        }
+        assert!(taken > 100);
     }
 
     #[test]

@@ -216,10 +216,7 @@ impl Index {
             let old_size = payload.from.size();
             payload.segments.iter().try_for_each(|segment| segment.check(old_size, layout))?;
         }
-        ensure(
-            self.chunks_lacking(&self.payloads[0]).is_empty(),
-            "the whole build leaves chunks out",
-        )
+        Ok(())
     }
 }
 

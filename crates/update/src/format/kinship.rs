@@ -2,6 +2,18 @@
 //!
 //! It goes by the files alone, so it catches mistakes, and no attack: that is the pin's job. `release` signs the
 //! outcome as an [ancestry](super::Ancestry), and an install compares files only where that does not tell.
+//!
+//! A release *keeps* an old file if it has its path or its contents. It *knows* the file if it keeps it, or has that
+//! path with other digits in it. Empty files do not count. A release may follow an older build if all of these hold:
+//!
+//! 1. It is not empty.
+//! 2. It knows half of the old files, by number and by size.
+//! 3. It keeps half of the old bytes, or most of the old files. Or else it is at least half as large, and keeps a
+//!    file or has a delta under half the size of its whole build.
+//! 4. If the old build has a program, the release has one too.
+//! 5. It does not lose most of the game's data, which is all but programs and libraries.
+//!
+//! A game of ten files or fewer is excused from 2 to 4 if it keeps a program, and has some other file.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::AddAssign;

@@ -1,4 +1,4 @@
-//! An index as bytes. docs/formats.md gives them.
+//! An index as bytes. docs/spec/formats.md gives them.
 
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, HashMap};
@@ -39,6 +39,7 @@ const BORROWED: u32 = 5;
 const MENDS: u32 = 6;
 
 const NEWER: &str = "its index is for a newer patchswarm";
+const LEAVES_OUT: &str = "the whole build leaves chunks out";
 
 const GARBLED: FormatError = FormatError::Malformed("its index is garbled or too long");
 const MISCOUNTED: FormatError = FormatError::Malformed("a segment's chunks are miscounted");
@@ -123,6 +124,8 @@ struct PartPatterns(
 struct Table {
     chunks: Vec<Chunk>,
     places: HashMap<Chunk, usize>,
+    /// How many of the chunks the new build has.
+    of_the_new_build: usize,
 }
 
 /// For each payload, the `L` and the segments of a [`Packed`].
@@ -227,7 +230,7 @@ impl Index {
                 offset = offset.saturating_add(len.into());
             }
         }
-        Ok(index)
+        ensure(index.chunks_lacking(&index.payloads[0]).is_empty(), LEAVES_OUT).map(|()| index)
     }
 
     fn of_format_2(
@@ -254,7 +257,9 @@ impl Index {
             index.kept.extend(is_kept.then(|| entry.path.clone()));
         }
 
-        let table = [Table::of(&index).chunks, files.unused].concat();
+        let Table { chunks: mut table, of_the_new_build, .. } = Table::of(&index);
+        table.extend(files.unused);
+        ensure(covers(&contents[0].1, of_the_new_build), LEAVES_OUT)?;
         for (payload, (to, segments)) in index.payloads.iter_mut().zip(contents) {
             // A few bytes could otherwise list the whole table a million times.
             let mut left = MAKERS_MAX * table.len();
@@ -277,6 +282,13 @@ impl Index {
         (index.replaced, index.dropped) = history.into_builds()?.into_iter().partition(stays);
         Ok(index)
     }
+}
+
+/// Whether the segments make each of the table's first `count` chunks.
+fn covers(segments: &[PackedSegment], count: usize) -> bool {
+    let mut runs = Vec::from_iter(segments.iter().flat_map(|it| &it.makes));
+    runs.sort_by_key(|run| run.start);
+    runs.iter().fold(0, |end, run| if run.start <= end { end.max(run.end) } else { end }) >= count
 }
 
 fn addition(tag: u32, value: &impl Serialize, is_empty: bool) -> Option<(u32, Vec<u8>)> {
@@ -305,12 +317,8 @@ impl<S, L: Default> Packed<S, L> {
         let mut index =
             Index { product, version, number, ..Index::of(Build::new(entries, piece_len)?) };
         let mut contents = vec![(L::default(), whole)];
-        for (OldBuild { name, shares, mut others }, place, segments) in deltas {
-            let shared =
-                index.build.entries().iter().zip(shares).filter(|(_, is_shared)| *is_shared);
-            others.extend(shared.map(|(entry, _)| entry.clone()));
-            others.sort_by(|a, b| a.path.cmp(&b.path));
-            index.payloads.push(Payload::new(name, Build::new(others, piece_len)?));
+        for (OldBuild { name, shares, others }, place, segments) in deltas {
+            index.payloads.push(Payload::new(name, index.build.varied(&shares, others)?));
             contents.push((place, segments));
         }
         Ok((index, contents))
@@ -330,9 +338,17 @@ impl OldBuild {
 
 impl Table {
     fn of(index: &Index) -> Self {
-        let mut table = Self::default();
-        for chunk in index.builds().flat_map(|build| index.cuts.of(build)) {
-            table.place(chunk.chunk());
+        let (new, places) = (&index.build, HashMap::with_capacity(index.build.entries().len()));
+        let mut table = Self { places, ..Self::default() };
+        index.cuts.of(new).for_each(|it| _ = table.place(it.chunk()));
+        table.of_the_new_build = table.chunks.len();
+        for old in index.builds().skip(1) {
+            let mut find = new.finder();
+            let is_shared =
+                |it: &Arc<Entry>| find(&it.path).is_some_and(|at| new.entries()[at] == *it);
+            let others = old.entries().iter().map(is_shared).enumerate().filter(|it| !it.1);
+            let chunks = others.flat_map(|(place, _)| index.cuts.of_entry(old, place));
+            chunks.for_each(|it| _ = table.place(it.chunk()));
         }
         table
     }

@@ -21,7 +21,8 @@ impl Index {
 
     /// Those of which this build has something.
     pub(crate) fn parts_in(&self, build: &Build) -> BTreeSet<u8> {
-        build.ends().filter_map(|it| self.part_of.get(&it.path).copied()).collect()
+        let ends = (!self.part_of.is_empty()).then(|| build.ends());
+        ends.into_iter().flatten().filter_map(|it| self.part_of.get(&it.path).copied()).collect()
     }
 }
 

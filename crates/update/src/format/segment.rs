@@ -2,7 +2,7 @@
 //!
 //! The idea is bsdiff's: recompiled code is the old code with its addresses changed, so a copy need
 //! not be exact, and the few bytes that differ are corrected. A segment that would be no shorter
-//! than what it makes is stored as it is. docs/formats.md gives the bytes.
+//! than what it makes is stored as it is. docs/spec/formats.md gives the bytes.
 
 use super::{FormatError, ensure};
 

@@ -4,20 +4,20 @@
 //! proves to be the game's is deleted. The rest goes to a numbered folder, and the player is told.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
 
 use patchswarm_runtime::files::FileContext;
 use patchswarm_trust::folded;
 
-use super::Job;
+use super::context::Install;
 use super::disk::{Disk, SET_ASIDE, UNJUDGED};
 use super::found;
 use super::pace::{Pace, Report};
-use super::reading::{children, is_folder, is_present};
+use super::reading::{is_folder, is_present, walk};
+use super::scan::Scan;
 use crate::Error;
-use crate::format::Entry;
 use crate::platform::{self, Users};
 
 /// A scanner that has opened a file on seeing it move is given this long to let go.
@@ -68,107 +68,96 @@ impl Disk {
         }
         Ok(users)
     }
-}
-
-impl Job<'_> {
-    /// Empties `set-aside/unjudged`, of what this run or an earlier one took out.
-    pub(super) fn judge_taken(&mut self) -> Result<(), Error> {
-        let (disk, top) = (self.disk, self.disk.own(UNJUDGED));
-        if !is_present(&top)? {
-            return Ok(());
-        }
-        let (folders, files) = walk(&top)?;
-        self.note_taking(files.iter().map(|(path, _)| path), &folders)?;
-        // Whoever has a file open may yet write to it. Nobody else will, now that it has moved.
-        let users =
-            disk.lasting_users(&files.iter().map(|(_, file)| file.clone()).collect(), self.pace)?;
-        let versions = self.versions_at(files.iter().map(|(path, _)| path));
-        let mut kept = Vec::new();
-        for (path, file) in files {
-            let may_be_open =
-                users.contains_key(&file) || platform::hides_its_users(&file).to("read", &file)?;
-            if may_be_open || !found::holds_any(&file, &versions[&folded(&path)])? {
-                kept.push((path, file));
-                continue;
-            }
-            match disk.remove(&file) {
-                // Windows deletes no file that is mapped.
-                Err(Error::Runtime(patchswarm_runtime::Error::HeldOpen { .. })) => {
-                    kept.push((path, file));
-                }
-                removed => removed?,
-            }
-        }
-        self.set_aside(kept)?;
-        folders.iter().rev().try_for_each(|folder| disk.remove_if_empty(folder))?;
-        disk.remove_if_empty(&disk.own(SET_ASIDE))?;
-        // The next record may no longer know these files, so a power cut must not bring them back.
-        disk.sync_all(&folders.into_iter().chain([disk.own(SET_ASIDE), disk.own("")]).collect())
-    }
 
     /// Moves files to a new numbered folder, under their listed paths, and tells the player.
-    pub(super) fn set_aside(&self, files: Vec<(String, PathBuf)>) -> Result<(), Error> {
+    pub(super) fn set_aside(
+        &self,
+        files: Vec<(String, PathBuf)>,
+        pace: &Pace,
+    ) -> Result<(), Error> {
         if files.is_empty() {
             return Ok(());
         }
-        let (disk, number) = (self.disk, self.unused_aside()?);
-        let mut filled = BTreeSet::new();
+        let (number, mut filled) = (self.unused_aside()?, BTreeSet::new());
         for (path, file) in files {
             // Only a listed path is sure to be Unicode, so the rest keep their own last name.
-            let mut to = disk.own(&format!("{SET_ASIDE}/{number}/{path}"));
+            let mut to = self.own(&format!("{SET_ASIDE}/{number}/{path}"));
             to.set_file_name(file.file_name().unwrap_or_default());
-            let folder = to.parent().unwrap_or(disk.root());
+            let folder = to.parent().unwrap_or(self.root());
             if filled.insert(folder.to_path_buf()) {
-                disk.make_own_folder(folder)?;
-                disk.sync_way_to(folder)?;
+                self.make_own_folder(folder)?;
+                self.sync_way_to(folder)?;
             }
-            disk.rename(&file, &to)?;
-            (self.pace.tell)(Report::SetAside { path, to });
+            self.rename(&file, &to)?;
+            (pace.tell)(Report::SetAside { path, to });
         }
         // Before the old names are used again, or a power cut could leave these files with none.
-        disk.sync_all(&filled)
+        self.sync_all(&filled)
     }
 
     pub(super) fn unused_aside(&self) -> Result<u64, Error> {
         let mut number = 1_u64;
-        while is_present(&self.disk.own(&format!("{SET_ASIDE}/{number}")))? {
+        while is_present(&self.own(&format!("{SET_ASIDE}/{number}")))? {
             number += 1;
         }
         Ok(number)
     }
+}
 
-    /// For each path, folded, what the known builds have there in any spelling, and their piece lengths.
-    fn versions_at<'p>(
-        &self,
-        paths: impl Iterator<Item = &'p String>,
-    ) -> BTreeMap<String, Vec<(&Entry, u32)>> {
-        let mut versions: BTreeMap<_, _> = paths.map(|path| (folded(path), Vec::new())).collect();
-        for build in self.known_builds() {
-            for entry in build.entries() {
-                let known = versions.get_mut(&folded(&entry.path));
-                known.into_iter().for_each(|known| known.push((&**entry, build.piece_len())));
-            }
-        }
-        versions
+/// Deletes a folder that is empty, and takes out anything else. Returns false if a folder on the way is one no longer.
+pub(super) fn clear_path(scan: &Scan, path: &str) -> Result<bool, Error> {
+    match scan.has_folder(path) && scan.disk.reaches(path)? {
+        true => scan.disk.remove_if_empty(&scan.disk.listed(path)).map(|()| true),
+        false => scan.disk.take_out(path),
     }
 }
 
-type Walked = (Vec<PathBuf>, Vec<(String, PathBuf)>);
-
-/// The folders from `top` down, each after its parent, and all else with its path from there.
-pub(super) fn walk(top: &Path) -> Result<Walked, Error> {
-    let (mut folders, mut files) = (Vec::new(), Vec::new());
-    let mut unread = vec![(String::new(), top.to_path_buf())];
-    while let Some((prefix, folder)) = unread.pop() {
-        for child in children(&folder)? {
-            let path = format!("{prefix}{}", child.file_name().unwrap_or_default().display());
-            match is_folder(&child)? {
-                true => unread.push((path + "/", child)),
-                false => files.push((path, child)),
-            }
-        }
-        folders.push(folder);
+/// Empties `set-aside/unjudged`, of what this run or an earlier one took out.
+pub(super) fn judge_taken(install: &mut Install) -> Result<(), Error> {
+    let (disk, top) = (install.disk, install.disk.own(UNJUDGED));
+    if !is_present(&top)? {
+        return Ok(());
     }
-    files.sort();
-    Ok((folders, files))
+    let (folders, files) = walk(&top)?;
+    // These files are the only sign of who has emptied their paths.
+    let is_news = install.record.state.intent().is_some()
+        && !install.record.state.commit().is_some_and(|it| it.only_adds());
+    for (path, _) in files.iter().filter(|_| is_news) {
+        if !disk.reaches(path)? || !is_present(&disk.listed(path))? {
+            // Their new names must be safe before the old ones are gone.
+            disk.sync_all(&folders.iter().cloned().collect())?;
+            disk.sync_way_to(&disk.own(SET_ASIDE))?;
+            install.note_change_at(path)?;
+            break;
+        }
+    }
+    // Whoever has a file open may yet write to it. Nobody else will, now that it has moved.
+    let users = disk.lasting_users(&files.iter().map(|it| it.1.clone()).collect(), install.pace)?;
+    // What the known builds have at each path, in any spelling.
+    let mut versions = BTreeMap::from_iter(files.iter().map(|it| (folded(&it.0), Vec::new())));
+    for build in install.known_builds() {
+        for entry in build.entries() {
+            versions
+                .entry(folded(&entry.path))
+                .and_modify(|it| it.push((&**entry, build.piece_len())));
+        }
+    }
+    let mut kept = Vec::new();
+    for (path, file) in files {
+        let may_be_open =
+            users.contains_key(&file) || platform::hides_its_users(&file).to("read", &file)?;
+        let is_ours = !may_be_open && found::holds_any(&file, &versions[&folded(&path)])?;
+        match is_ours.then(|| disk.remove(&file)) {
+            // Windows deletes no file that is mapped.
+            None | Some(Err(Error::Runtime(patchswarm_runtime::Error::HeldOpen { .. }))) => {
+                kept.push((path, file))
+            }
+            Some(removed) => removed?,
+        }
+    }
+    disk.set_aside(kept, install.pace)?;
+    folders.iter().rev().try_for_each(|folder| disk.remove_if_empty(folder))?;
+    disk.remove_if_empty(&disk.own(SET_ASIDE))?;
+    // The next record may no longer know these files, so a power cut must not bring them back.
+    disk.sync_all(&folders.into_iter().chain([disk.own(SET_ASIDE), disk.own("")]).collect())
 }

@@ -10,6 +10,7 @@ use patchswarm_runtime::Controls;
 use patchswarm_trust::{Manifest, PatchId};
 
 use super::disk::Disk;
+use super::pace::Pace;
 use super::profile::{Choice, Game, Pending, Profile, Reserved};
 use super::record::Record;
 use super::state::{Held, Version};
@@ -148,6 +149,16 @@ impl Choice {
         self.numbers(disk, release, asked.or(self.fetched_for(release, &reserved)))
     }
 
+    /// The same, for the install's own choice.
+    pub(super) fn parts_for(
+        disk: &Disk,
+        release: &Release,
+        asked: &Option<Parts>,
+        pace: &Pace,
+    ) -> Result<BTreeSet<u8>, Error> {
+        Self::read(disk)?.parts(Some(disk), release, asked.as_ref(), &pace.controls)
+    }
+
     /// What a fetch has named for this release, unless an update has named other parts since.
     pub(super) fn fetched_for<'r>(
         &self,
@@ -258,6 +269,5 @@ impl Choice {
 }
 
 fn installed(disk: Option<&Disk>) -> Result<Option<Version>, Error> {
-    let record = disk.map(Record::read).transpose()?.flatten();
-    Ok(record.and_then(|it| it.state.version().cloned()))
+    Ok(disk.map(Record::read_version).transpose()?.flatten())
 }

@@ -1,18 +1,18 @@
 //! Whether a game may be started, as its files say. Nothing is hashed here.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use patchswarm_trust::{PatchId, PeerId};
 use serde::Serialize;
 
 use super::disk::Disk;
 use super::faults;
-use super::found::{self, Found};
-use super::obstacles::recall_modes;
+use super::found::{self, Found, time_now};
+use super::modes::recall_modes;
 use super::profile::Choice;
 use super::record::Record;
 use super::state::{Held, State, Version};
-use super::times::time_now;
 use crate::Error;
 use crate::format::{Build, Entry, Kind};
 
@@ -88,8 +88,8 @@ pub(crate) fn recorded(install: &Path) -> Result<Option<(Installed, Build)>, Err
 }
 
 fn is_as_verified(disk: &Disk, held: &Held, leftovers: &[Build]) -> Result<bool, Error> {
-    for (place, entry) in held.build.entries().iter().enumerate() {
-        let is_there = match entry.kind {
+    let is_there = |&(place, entry): &(usize, &Arc<Entry>)| {
+        Ok(match entry.kind {
             // The game makes an empty one again, and any other shows in its files.
             Kind::Folder => true,
             Kind::Link { .. } => {
@@ -107,10 +107,11 @@ fn is_as_verified(disk: &Disk, held: &Held, leftovers: &[Build]) -> Result<bool,
                     && time_now(disk, entry)? == then
                     && !(executable && has_lost_its_mode(disk, entry)?)
             }
-        };
-        if !is_there {
-            return Ok(false);
-        }
+        })
+    };
+    let entries = Vec::from_iter(held.build.entries().iter().enumerate());
+    if !found::look_at_each(&entries, is_there)?.all(|it| it) {
+        return Ok(false);
     }
     for entry in leftovers.iter().flat_map(Build::entries).filter(|it| it.size() > 0) {
         if time_now(disk, entry)?.is_some() {

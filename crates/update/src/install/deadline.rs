@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use super::disk::Disk;
+use super::disk::{Disk, TRIAL, split_name};
 use super::early_check::EarlyCheck;
 use super::plan::Plan;
-use super::survey::Survey;
+use super::scan::Scan;
 use crate::Error;
 
 /// What a disk is taken to read or write until it has been timed.
@@ -44,17 +44,17 @@ pub(super) struct Estimate {
 }
 
 impl Estimate {
-    pub(super) fn new(plan: &Plan, survey: &Survey, disk: &Disk) -> Self {
-        let found = survey.installed.values().chain(survey.staged.values());
+    pub(super) fn new(plan: &Plan, scan: &Scan) -> Self {
+        let found = scan.installed.values().chain(scan.staged.values());
         let found_bytes = found.filter_map(|found| found.as_file()).map(|file| file.len).sum();
-        let check = survey.took.unwrap_or(on_disk(found_bytes)).mul_f64(CHECK_SLOWDOWN);
+        let check = scan.took.unwrap_or(on_disk(found_bytes)).mul_f64(CHECK_SLOWDOWN);
         let new_files = plan.files.iter().filter(|file| file.is_staged);
-        let syncs = count_syncs(new_files.map(|it| (&*it.path, survey.file(&it.path).is_some())));
+        let syncs = count_syncs(new_files.map(|it| (&*it.path, scan.file(&it.path).is_some())));
         let writes = || plan.steps.iter().flat_map(|step| &step.writes).map(|write| write.to);
         let written = writes().map(|it| u64::from(it.len)).sum();
         let rewritten = writes().filter(|it| plan.in_place.contains(&it.file));
         let rewritten = rewritten.map(|it| u64::from(it.len)).sum();
-        Self { check, written, rewritten, ..Self::for_syncs(syncs, disk) }
+        Self { check, written, rewritten, ..Self::for_syncs(syncs, scan.disk) }
     }
 
     fn for_syncs(syncs: usize, disk: &Disk) -> Self {
@@ -82,7 +82,7 @@ impl Estimate {
     /// Until then, at worst all the new bytes are still to be made, and the second check and the commit read those too.
     pub(super) fn by_now(&self, check: Option<&EarlyCheck>, held_up: u64) -> Duration {
         let by_the_check = check.and_then(|check| {
-            // A step reads what it writes. What no watch vouches for is read by the check, and again after its rename.
+            // A step reads what it writes. What no watch covers is read by the check, and again after its rename.
             let bytes = 2 * (held_up + check.unwatched_bytes) + 3 * self.rewritten;
             check.times(bytes).map(|(reading, hashing)| (reading + hashing).mul_f64(CHECK_SLOWDOWN))
         });
@@ -97,7 +97,7 @@ impl Estimate {
 fn count_syncs<'a>(files: impl Iterator<Item = (&'a str, bool)>) -> usize {
     let (mut count, mut folders, mut twins) = (0, BTreeSet::new(), BTreeSet::new());
     for (path, replaces) in files {
-        let folder = path.rsplit_once('/').map_or("", |it| it.0);
+        let folder = split_name(path).0;
         count += 1;
         folders.insert(folder);
         twins.extend(replaces.then_some(folder));
@@ -107,7 +107,7 @@ fn count_syncs<'a>(files: impl Iterator<Item = (&'a str, bool)>) -> usize {
 
 /// The quickest first.
 fn time_syncs(disk: &Disk) -> Result<Vec<Duration>, Error> {
-    let (trial, mut times) = (disk.own(super::obstacles::TRIAL), Vec::new());
+    let (trial, mut times) = (disk.own(TRIAL), Vec::new());
     for _ in 0..TRIALS {
         disk.remove(&trial)?;
         disk.write((&disk.open(&trial, 1)?, &trial), 0, &[1])?;

@@ -13,21 +13,20 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::{Disk, OBJECTS};
 use super::pace::Pace;
-use super::plan::Plan;
 use super::profile::Reserved;
-use super::reading::{self, Patience, is_folder};
-use super::step::{Body, Step, zeroed};
+use super::reading::{self, Patience, is_folder, zeroed};
+use super::step::{Body, Step};
 use crate::Error;
 
 pub(super) const FOLDER: &str = "download";
-const NOTE: &str = "download/selection";
+pub(super) const NOTE: &str = "download/selection";
 /// Earlier releases of patchswarm kept the generations end to end in this file.
 pub(super) const PACKED: &str = "download/payload";
 
 /// Which generations are fetched.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Download {
-    patch: PatchId,
+    pub(super) patch: PatchId,
     /// The payload's place in the index.
     pub(crate) payload: usize,
     /// Rising.
@@ -43,10 +42,6 @@ pub(crate) struct Download {
 
 /// Where the generations come from: the swarm, or in tests a local file.
 pub(crate) trait Supply {
-    fn can_fetch(&self) -> bool {
-        true
-    }
-
     /// Starts fetching to `output`, or resumes. Any earlier fetch has been ended.
     fn start(&mut self, download: &Download, output: &Path) -> Result<(), Error>;
 
@@ -72,7 +67,7 @@ pub(crate) trait Supply {
     /// The publisher's reason, if the release is known to have been withdrawn.
     fn withdrawal(&self) -> Result<Option<String>, Error>;
 
-    /// Waits for a yes: that the release is not withdrawn at this moment. Fails if it is.
+    /// Waits for a confirmation that the release is not withdrawn at this moment. Fails if it is.
     fn clearance(&mut self) -> Result<Cleared, Error>;
 
     /// The same, but it gives up once nobody has answered in the usual time.
@@ -115,22 +110,6 @@ impl Download {
         Self { patch, payload, generations, generation_len, objects, held_max: None }
     }
 
-    /// What an earlier run began, if that covers the plan. It is then resumed, though the plan
-    /// has shrunk by the pieces that were staged. A new one has the `shared` generations too.
-    pub(super) fn for_plan(
-        disk: &Disk,
-        manifest: &Manifest,
-        plan: &Plan,
-        shared: &[u32],
-    ) -> Result<Self, Error> {
-        let covers = |earlier: &Self| {
-            plan.generations.iter().all(|it| earlier.generations.binary_search(it).is_ok())
-        };
-        let all = BTreeSet::from_iter(plan.generations.iter().chain(shared).copied());
-        let new = || Self::new(manifest, plan.payload, Vec::from_iter(all));
-        Ok(Self::begun(disk, manifest)?.filter(covers).unwrap_or_else(new))
-    }
-
     pub(super) fn begun(disk: &Disk, manifest: &Manifest) -> Result<Option<Self>, Error> {
         let noted = disk.recall::<Self>(NOTE)?.filter(|earlier| earlier.is_of(manifest));
         Ok(noted.map(|noted| Self::new(manifest, noted.payload, noted.generations)))
@@ -164,6 +143,11 @@ impl Download {
 
     pub(super) fn bytes_of_its_own(&self, disk: &Disk) -> Result<u64, Error> {
         Self::bytes_of(disk, self.objects.iter().copied())
+    }
+
+    /// An unfinished object has its room already.
+    pub(super) fn bytes_to_come(&self, disk: &Disk) -> Result<u64, Error> {
+        Ok(self.size().saturating_sub(self.bytes_of_its_own(disk)?))
     }
 
     /// Whether each object lies under its own name.
@@ -247,7 +231,7 @@ impl Download {
         if Self::begun(disk, manifest)?.as_ref() == Some(self) {
             return Ok(());
         }
-        // A short disk has been [drained](super::short_disk) of all that may go.
+        // A short disk has been [drained](super::room) of all that may go.
         if self.held_max.is_none() {
             let kept = names(disk, kept.iter().filter_map(|&it| manifest.object(it)));
             self.surplus(disk)?.difference(&kept).try_for_each(|path| disk.remove_own(path))?;
@@ -296,11 +280,6 @@ impl Download {
             }
         }
         Ok(had_any)
-    }
-
-    /// So that the next plan does not resume it.
-    pub(super) fn unselect(disk: &Disk) -> Result<(), Error> {
-        disk.forget(NOTE)
     }
 
     pub(super) fn delete_all_else(&self, disk: &Disk) -> Result<(), Error> {
@@ -379,7 +358,7 @@ impl Download {
     }
 }
 
-fn delete(disk: &Disk, objects: BTreeSet<PathBuf>) -> Result<(), Error> {
+pub(super) fn delete(disk: &Disk, objects: BTreeSet<PathBuf>) -> Result<(), Error> {
     disk.forget(NOTE)?;
     objects.iter().try_for_each(|path| disk.remove_own(path))
 }
@@ -389,12 +368,12 @@ fn reserved(disk: &Disk) -> Result<BTreeSet<PathBuf>, Error> {
     Reserved::read(disk)?.objects().map_or_else(|| files_held(disk), |it| Ok(names(disk, it)))
 }
 
-fn unreserved(disk: &Disk) -> Result<BTreeSet<PathBuf>, Error> {
+pub(super) fn unreserved(disk: &Disk) -> Result<BTreeSet<PathBuf>, Error> {
     Ok(&files_held(disk)? - &reserved(disk)?)
 }
 
 /// Whatever lies where objects do.
-fn files_held(disk: &Disk) -> Result<BTreeSet<PathBuf>, Error> {
+pub(super) fn files_held(disk: &Disk) -> Result<BTreeSet<PathBuf>, Error> {
     let mut files = BTreeSet::new();
     for child in reading::children(&Download::folder(disk))? {
         files.extend(if is_folder(&child)? { reading::children(&child)? } else { vec![child] });

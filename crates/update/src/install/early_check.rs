@@ -1,6 +1,6 @@
-//! Reads the new build while the last of its download comes, so that the survey before the commit has little left to read.
+//! Reads the new build while the last of its download comes, so that the scan before the commit has little left to read.
 //!
-//! A file that stays is vouched for by its stamp, as between any two surveys. Our own writes move a staged file's
+//! The stamp of a file that stays shows any later write, as between any two scans. Our own writes move a staged file's
 //! times, so that takes a watch. [`EarlyHashes`] says when to read, and which hashes are young enough.
 
 use std::collections::{BTreeMap, HashMap};
@@ -13,12 +13,11 @@ use patchswarm_runtime::files::{self, Watch};
 use patchswarm_runtime::{EarlyHashes, EarlyReads};
 
 use super::disk::Disk;
-use super::found::{self, BUFFER_LEN, Found, FoundFile, UNREAD};
-use super::pace::Pace;
+use super::found::{self, Found, FoundFile, UNREAD};
 use super::plan::Plan;
 use super::reading;
+use super::scan::{Checked, Scan};
 use super::step::{Span, Step};
-use super::survey::Survey;
 use crate::Error;
 use crate::format::{Build, Entry};
 
@@ -32,7 +31,7 @@ pub(super) struct EarlyCheck<'a> {
     parts: Vec<Vec<Piece>>,
     /// The part of each staged piece, by its file's path and its place there.
     staged_parts: HashMap<(&'a str, u64), usize>,
-    /// The staged bytes that only the survey can hash, since nothing here would show others' writes to them.
+    /// The staged bytes that only the scan can hash, since nothing here would show others' writes to them.
     pub(super) unwatched_bytes: u64,
 }
 
@@ -43,30 +42,23 @@ struct Piece {
     is_staged: bool,
 }
 
-/// Files as they were when some of their pieces were hashed early.
-pub(super) struct Checked {
-    pub(super) installed: BTreeMap<String, FoundFile>,
-    pub(super) staged: BTreeMap<String, FoundFile>,
-    waits_ended: u64,
-}
-
 /// How many writes each part still waits for.
 pub(super) struct Unwritten(Vec<u32>);
 
 impl<'a> EarlyCheck<'a> {
-    /// For all that the next survey would read. `None` if that is too little to matter.
+    /// For all that the next scan would read. `None` if that is too little to matter.
     pub(super) fn new(
         disk: &'a Disk,
         build: &'a Build,
-        survey: &Survey,
+        scan: &Scan,
         is_quick: bool,
     ) -> Option<Self> {
         let (mut parts, mut lens) = (Vec::<Vec<Piece>>::new(), Vec::<u64>::new());
         let (mut staged_parts, mut unwatched_bytes) = (HashMap::new(), 0);
         let can_watch = Watch::new().is_some();
         for (number, entry) in (0..).zip(build.entries()) {
-            let is_staged = !survey.has(entry);
-            let stays = survey.file(&entry.path).is_some_and(|it| it.pieces == entry.hashes());
+            let is_staged = !scan.has(entry);
+            let stays = scan.file(&entry.path).is_some_and(|it| it.pieces == entry.hashes());
             if is_staged && !can_watch {
                 unwatched_bytes += entry.size();
                 continue;
@@ -98,7 +90,7 @@ impl<'a> EarlyCheck<'a> {
             (0..writes.len())
                 .filter(|&it| writes[it] == 0)
                 .for_each(|part| hashes.finish(part, now));
-            // A rewrite lies between the download and the survey, and takes long.
+            // A rewrite lies between the download and the scan, and takes long.
             if !plan.in_place.is_empty() {
                 hashes.only_time_the_disk();
             }
@@ -125,15 +117,15 @@ impl<'a> EarlyCheck<'a> {
         })
     }
 
-    /// Returns once no part is due. Whatever is wrong with one is left to the survey.
+    /// Returns once no part is due. Whatever is wrong with one is left to the scan.
     pub(super) fn read_due(&self, give_up: &dyn Fn() -> bool) {
-        let mut buffer = vec![0; BUFFER_LEN];
+        let mut buffer = Vec::new();
         self.reads.read_due(give_up, |part| {
             self.parts[part].iter().all(|&piece| self.is_right(piece, &mut buffer) == Some(true))
         });
     }
 
-    fn is_right(&self, piece: Piece, buffer: &mut [u8]) -> Option<bool> {
+    fn is_right(&self, piece: Piece, buffer: &mut Vec<u8>) -> Option<bool> {
         let (entry, path) = (self.entry_of(piece), self.path_of(piece));
         let file = reading::open_at(&self.disk.place(&path)).ok()??;
         if piece.is_staged {
@@ -152,10 +144,10 @@ impl<'a> EarlyCheck<'a> {
         })
     }
 
-    /// Once nothing more is done to the staged files. `survey` is the one that the plan was made from.
-    pub(super) fn finish(self, survey: &Survey, pace: &Pace) -> Result<Checked, Error> {
+    /// Once nothing more is done to the staged files. `scan` is the one that the plan was made from.
+    pub(super) fn finish(self, scan: &Scan) -> Result<Checked, Error> {
         found::settle_staged(self.disk)?;
-        let waits_ended = pace.waits_ended();
+        let waits_ended = scan.pace.waits_ended();
         let (standing, watch) = self.reads.take();
         let (mut installed, mut staged) = (BTreeMap::new(), BTreeMap::new());
         for &piece in standing.iter().flat_map(|&part| &self.parts[part]) {
@@ -164,7 +156,7 @@ impl<'a> EarlyCheck<'a> {
             if !files.contains_key(&entry.path) {
                 let found = match piece.is_staged {
                     true => found::look(&self.path_of(piece))?,
-                    false => survey.installed.get(&entry.path).cloned(),
+                    false => scan.installed.get(&entry.path).cloned(),
                 };
                 let Some(Found::File(file)) = found.filter(|it| it.is_shaped_like(entry)) else {
                     continue;
@@ -191,13 +183,6 @@ impl<'a> EarlyCheck<'a> {
     fn path_of(&self, piece: Piece) -> PathBuf {
         let path = &self.entry_of(piece).path;
         if piece.is_staged { self.disk.staged(path) } else { self.disk.listed(path) }
-    }
-}
-
-impl Checked {
-    /// A pause may last for weeks.
-    pub(super) fn is_stale(&self, pace: &Pace) -> bool {
-        pace.waits_ended() != self.waits_ended
     }
 }
 

@@ -1,6 +1,6 @@
 //! What is at one path, and whether that is still so.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, Metadata};
 use std::io;
 use std::ops::Range;
@@ -10,9 +10,10 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use patchswarm_runtime::files::{self, FileContext, Marks};
+use patchswarm_runtime::files::{self, FileContext, Marks, if_present};
 use patchswarm_trust::Digest;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::disk::Disk;
 use super::pace::{Meter, Pace, Phase};
@@ -26,8 +27,11 @@ const THREADS_MAX: u64 = 6;
 /// Less than this is hashed sooner than a thread is started.
 const BYTES_PER_THREAD_MIN: u64 = 1 << 20;
 
+/// A millisecond's work.
+const LOOKS_PER_BATCH: usize = 512;
+
 /// Hashed at a time. It stays in the processor's cache.
-pub(super) const BUFFER_LEN: usize = 128 << 10;
+const BUFFER_LEN: usize = 128 << 10;
 
 /// A file's times move in steps, of up to 2 s on some file systems, so a write can hide in the step
 /// of the one before. A file that was changed this lately is hashed again to see if it has changed.
@@ -37,10 +41,14 @@ const TIME_STEP: Duration = Duration::from_secs(2);
 /// So does one that is still to be read.
 pub(super) const UNREAD: Digest = Digest([0; 32]);
 
+/// For some paks, the hashes that a quick update does not check. It reads any that are
+/// [unread](UNREAD), or lie past the end.
+pub(super) type Trusted = BTreeMap<String, Vec<Digest>>;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Found {
     Folder,
-    /// Shared between a survey and a rewrite, which may each list 250,000.
+    /// Shared between a scan and a rewrite, which may each list 250,000.
     File(Arc<FoundFile>),
     Link(String),
     /// A device, a pipe or a socket.
@@ -104,6 +112,10 @@ impl Found {
         }
     }
 
+    pub(super) fn is_folder(&self) -> bool {
+        matches!(self, Self::Folder)
+    }
+
     pub(super) fn as_file(&self) -> Option<&FoundFile> {
         if let Self::File(file) = self { Some(file) } else { None }
     }
@@ -114,9 +126,30 @@ impl FoundFile {
         self.pieces.contains(&UNREAD)
     }
 
+    /// How many of its pieces are the entry's, in the same place.
+    pub(super) fn pieces_agreeing(&self, entry: &Entry) -> usize {
+        entry.hashes().iter().zip(&self.pieces).filter(|(a, b)| a == b).count()
+    }
+
     /// When it was last written to, before it was hashed.
     pub(super) fn time(&self) -> Option<Duration> {
         self.stamp.1
+    }
+
+    /// Differs for a copy, and after any write, if the file [has fine times](Self::has_fine_times).
+    pub(super) fn fingerprint(&self) -> u128 {
+        xxh3_128(self.stamp.2.map(u64::to_le_bytes).as_flattened())
+    }
+
+    /// FAT counts in steps of 10 ms, and has no true change time or identity. False on Windows too.
+    pub(super) fn has_fine_times(&self) -> bool {
+        !self.stamp.2[2].is_multiple_of(10_000_000)
+    }
+
+    /// Whether the file at `path` is this one, and its stamp shows that nothing has been written.
+    pub(super) fn is_untouched_at(&self, path: &Path) -> Result<bool, Error> {
+        Ok(self.is_settled
+            && matches!(look(path)?, Some(Found::File(now)) if now.stamp == self.stamp))
     }
 
     /// Takes over the hashes of an earlier look, if nothing can have been written since. Says whether.
@@ -175,6 +208,22 @@ pub(super) fn time_of(metadata: &Metadata) -> Option<Duration> {
     Some(since_1970.unwrap_or_else(|before| before.duration()))
 }
 
+/// The time of the file at the entry's path, if that has its length.
+pub(super) fn time_now(disk: &Disk, entry: &Entry) -> Result<Option<Duration>, Error> {
+    let Kind::File { len, .. } = entry.kind else { return Ok(None) };
+    let file = seen_by_the_game(disk, &entry.path)?.filter(|it| it.is_file() && it.len() == len);
+    Ok(file.and_then(|file| time_of(&file)))
+}
+
+/// The game follows links, though a scan does not.
+pub(super) fn seen_by_the_game(disk: &Disk, path: &str) -> Result<Option<Metadata>, Error> {
+    let path = disk.listed(path);
+    match path.metadata() {
+        Err(error) if platform::is_loop(&error) => Ok(None),
+        found => Ok(if_present(found).to("read", &path)?),
+    }
+}
+
 /// Whether `path` holds `entry` of a build with pieces of this length.
 pub(super) fn holds(
     path: &Path,
@@ -199,12 +248,7 @@ pub(super) fn holds_any(path: &Path, versions: &[(&Entry, u32)]) -> Result<bool,
 }
 
 /// What is at `path`, unless that is a file of another length.
-pub(super) fn hashed(
-    path: &Path,
-    len: u64,
-    piece_len: u32,
-    pace: &Pace,
-) -> Result<Option<Found>, Error> {
+fn hashed(path: &Path, len: u64, piece_len: u32, pace: &Pace) -> Result<Option<Found>, Error> {
     let mut found = look(path)?;
     match &mut found {
         Some(Found::File(file)) if file.len != len => return Ok(None),
@@ -218,10 +262,10 @@ pub(super) fn hashed(
     Ok(found)
 }
 
-/// Whether a listed path still holds what a survey found there, or still nothing. The player may
+/// Whether a listed path still holds what a scan found there, or still nothing. The player may
 /// change it just after, so nothing is deleted or overwritten on this answer alone.
 ///
-/// A file whose stamp cannot vouch for it is hashed again. If it is `to_be_rewritten`, it must also
+/// A file whose stamp may hide a write is hashed again. If it is `to_be_rewritten`, it must also
 /// still be writable and have no other name.
 pub(super) fn is_unchanged(
     disk: &Disk,
@@ -231,19 +275,12 @@ pub(super) fn is_unchanged(
 ) -> Result<bool, Error> {
     let look_again = || if disk.reaches(path)? { look(&disk.listed(path)) } else { Ok(None) };
     Ok(match (look_again()?, then) {
-        (Some(Found::File(mut now)), Some(Found::File(then))) => {
-            if now.len != then.len || (to_be_rewritten && !now.is_rewritable) {
-                return Ok(false);
-            }
-            if then.is_settled && now.stamp == then.stamp {
-                return Ok(true);
-            }
-            let pace = Pace::unwatched();
-            let meter = pace.start(Phase::Checking, now.len);
-            hash_files(vec![(disk.listed(path), Arc::make_mut(&mut now))], piece_len, &meter)?;
-            // Hashing takes a while, and the file may have changed behind it.
-            now.pieces == then.pieces
-                && matches!(look_again()?, Some(Found::File(last)) if last.is_unwritten_since(&now))
+        (Some(Found::File(now)), _) if to_be_rewritten && !now.is_rewritable => false,
+        // Hashing takes a while, and the file may have changed behind it.
+        (Some(Found::File(now)), Some(Found::File(then))) => {
+            then.is_settled && now.stamp == then.stamp
+                || is_as_hashed(&disk.listed(path), then, piece_len)?
+                    && matches!(look_again()?, Some(Found::File(last)) if last.is_unwritten_since(&now))
         }
         (Some(Found::Link(now)), Some(Found::Link(then))) => now == *then,
         (None, None)
@@ -253,11 +290,10 @@ pub(super) fn is_unchanged(
     })
 }
 
-/// Whether `path` holds the new file that was hashed there. A program can put a modification time
+/// Whether `path` holds the file that was hashed there. A program can put a modification time
 /// back, so the change time counts too.
 pub(super) fn is_as_hashed(path: &Path, then: &FoundFile, piece_len: u32) -> Result<bool, Error> {
-    let Some(Found::File(now)) = look(path)? else { return Ok(false) };
-    if then.is_settled && now.stamp == then.stamp {
+    if then.is_untouched_at(path)? {
         return Ok(true);
     }
     let now = hashed(path, then.len, piece_len, &Pace::unwatched())?;
@@ -303,32 +339,17 @@ pub(super) fn hash_files(
     piece_len: u32,
     meter: &Meter,
 ) -> Result<(), Error> {
-    let jobs: Vec<_> = (files.iter().enumerate())
-        .flat_map(|(number, (_, file))| {
-            file.unread(piece_len)
-                .map(move |(place, bytes)| (number, place, bytes, OnceLock::new()))
-        })
-        .collect();
-    let total: u64 = files.iter().map(|(_, file)| file.unread_bytes(piece_len)).sum();
-    let next = AtomicUsize::new(0);
-    let work = || -> Result<(), Error> {
-        let mut buffer = vec![0; BUFFER_LEN];
-        while let Some((file, _, bytes, hash)) = jobs.get(next.fetch_add(1, Ordering::Relaxed)) {
-            let path = &files[*file].0;
-            let hash_of = |file| hash_piece(&file, bytes.clone(), &mut buffer);
-            let hashed = reading::open(path).and_then(|file| file.map_or(Ok(UNREAD), hash_of));
-            hash.set(hashed.to("read", path)?).ok();
-            meter.add(bytes.end - bytes.start)?;
-        }
-        Ok(())
-    };
-    let threads = THREADS_MAX.min(total / BYTES_PER_THREAD_MIN);
-    thread::scope(|scope| {
-        // If the system refuses a thread, the others do its share.
-        let spawn = |_| thread::Builder::new().spawn_scoped(scope, work).ok();
-        let helpers: Vec<_> = (1..threads).filter_map(spawn).collect();
-        let join = |helper: thread::ScopedJoinHandle<_>| helper.join().expect("hashing panicked");
-        helpers.into_iter().map(join).fold(work(), Result::and)
+    let mut pieces = Vec::new();
+    for (number, (_, file)) in files.iter().enumerate() {
+        pieces.extend(file.unread(piece_len).map(|(place, bytes)| (number, place, bytes)));
+    }
+    let total: u64 = pieces.iter().map(|(.., bytes)| bytes.end - bytes.start).sum();
+    let hashes = on_threads(&pieces, total / BYTES_PER_THREAD_MIN, |(file, _, bytes), buffer| {
+        let path = &files[*file].0;
+        let hash_of = |file| hash_piece(&file, bytes.clone(), buffer);
+        let hashed = reading::open(path).and_then(|file| file.map_or(Ok(UNREAD), hash_of));
+        let hash = hashed.to("read", path)?;
+        meter.add(bytes.end - bytes.start).map(|()| hash)
     })?;
     for (_, file) in &mut files {
         let pieces = file.len.div_ceil(piece_len.into()) as usize;
@@ -336,17 +357,53 @@ pub(super) fn hash_files(
         file.pieces.reserve_exact(pieces.saturating_sub(file.pieces.len()));
         file.pieces.resize(pieces, UNREAD);
     }
-    for (file, place, _, hash) in jobs {
-        files[file].1.pieces[place] = hash.into_inner().unwrap_or(UNREAD);
+    for ((file, place, _), hash) in pieces.into_iter().zip(hashes) {
+        files[file].1.pieces[place] = hash;
     }
     Ok(())
 }
 
-pub(super) fn hash_piece(file: &File, range: Range<u64>, buffer: &mut [u8]) -> io::Result<Digest> {
+/// For work of about one look at the disk for each item.
+pub(super) fn look_at_each<T: Sync, R: Send + Sync>(
+    items: &[T],
+    look: impl Fn(&T) -> Result<R, Error> + Sync,
+) -> Result<impl Iterator<Item = R>, Error> {
+    let batches = Vec::from_iter(items.chunks(LOOKS_PER_BATCH));
+    let of_batch = |batch: &&[T], _: &mut _| batch.iter().map(&look).collect::<Result<Vec<_>, _>>();
+    Ok(on_threads(&batches, batches.len() as u64, of_batch)?.into_iter().flatten())
+}
+
+/// Keeps the items' order. Each thread lends `work` a buffer.
+fn on_threads<T: Sync, R: Send + Sync>(
+    items: &[T],
+    threads: u64,
+    work: impl Fn(&T, &mut Vec<u8>) -> Result<R, Error> + Sync,
+) -> Result<Vec<R>, Error> {
+    let (next, done) = (AtomicUsize::new(0), Vec::from_iter(items.iter().map(|_| OnceLock::new())));
+    let run = || {
+        let mut buffer = Vec::new();
+        let places = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        (places.take_while(|&at| at < items.len()))
+            .try_for_each(|at| work(&items[at], &mut buffer).map(|it| _ = done[at].set(it)))
+    };
+    thread::scope(|scope| {
+        // If the system refuses a thread, the others do its share.
+        let spawn = |_| thread::Builder::new().spawn_scoped(scope, run).ok();
+        let helpers: Vec<_> = (1..threads.min(THREADS_MAX)).filter_map(spawn).collect();
+        let join = |helper: thread::ScopedJoinHandle<_>| helper.join().expect("reading panicked");
+        helpers.into_iter().map(join).fold(run(), Result::and)
+    })?;
+    Ok(done.into_iter().filter_map(OnceLock::into_inner).collect())
+}
+
+pub(super) fn hash_piece(
+    file: &File,
+    range: Range<u64>,
+    buffer: &mut Vec<u8>,
+) -> io::Result<Digest> {
     let mut hasher = blake3::Hasher::new();
     for start in range.clone().step_by(BUFFER_LEN) {
-        let part = &mut buffer[..BUFFER_LEN.min((range.end - start) as usize)];
-        part.fill(0);
+        let part = reading::zeroed(buffer, BUFFER_LEN.min((range.end - start) as usize));
         if !read_at(file, start, part)? {
             return Ok(UNREAD);
         }

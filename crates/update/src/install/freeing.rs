@@ -27,7 +27,7 @@ impl<'a> Readers<'a> {
         let mut readers = Self { layout, left, kept, late };
         for step in &plan.steps {
             let is_kept = step.writes.iter().any(|write| plan.in_place.contains(&write.to.file));
-            for generation in step.body.iter().flat_map(|body| body.generations(layout)) {
+            for generation in step.generations(layout) {
                 *readers.left.entry(generation).or_default() += 1;
                 readers.kept.extend(is_kept.then_some(generation));
                 readers.late.extend((step.round > 0).then_some(generation));
@@ -43,7 +43,7 @@ impl<'a> Readers<'a> {
 
     /// Returns the generations that nothing will read again.
     pub(super) fn end(&mut self, step: &Step) -> Vec<u32> {
-        let generations = step.body.iter().flat_map(|body| body.generations(self.layout));
+        let generations = step.generations(self.layout);
         let is_last = |generation: &u32| {
             let left = self.left.get_mut(generation).expect("it is one of the plan's steps");
             *left -= 1;

@@ -1,6 +1,6 @@
 //! Shows that nobody else has written to a pak while it was rewritten in place.
 //!
-//! A pak is hashed before its rewrite. Our own writes then move its times, so those cannot vouch for the
+//! A pak is hashed before its rewrite. Our own writes then move its times, so those say nothing of the
 //! pieces that stay, as they do for a file that stays. Instead we write through one handle, which stays
 //! open. Any other writer has by the end either closed the pak, which a watch sees, or has it open
 //! still, which refuses us a lease. Where the system tells neither, the pak is hashed again.

@@ -15,10 +15,7 @@ use crate::release::with_its_game;
 /// What came from `location`, if the game is half updated to that release.
 pub(crate) fn kept_manifest(install: &Path, location: &Path) -> Result<Option<Loaded>, Error> {
     let Some(disk) = Disk::existing(install)? else { return Ok(None) };
-    let record = Record::read(&disk)?;
-    let Some(target) = record.as_ref().and_then(|it| it.state.commit()).map(|it| &it.to) else {
-        return Ok(None);
-    };
+    let Some(target) = Record::read_commit(&disk)?.map(|it| it.to) else { return Ok(None) };
     let source = target.manifest.as_ref().filter(|(source, _)| source.is_at(location));
     let Some(((source, _), manifest)) = source.zip(target.manifest()) else { return Ok(None) };
     let (mut manifest, found_at) = (with_its_game(&manifest), source.found_at(location));

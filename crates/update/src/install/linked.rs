@@ -5,12 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use super::Job;
 use super::changes::Changes;
-use super::disk::Disk;
-use super::found::{self, Found};
-use super::survey::Survey;
-use super::times::seen_by_the_game;
+use super::context::Install;
+use super::disk::{Disk, folders_above};
+use super::found::{self, Found, seen_by_the_game};
+use super::scan::Scan;
 use crate::Error;
 use crate::format::{Build, Kind};
 
@@ -29,17 +28,11 @@ impl BehindLinks {
             Err(Error::BehindLink { first: disk.listed(first), files: self.in_reach.len() })
         })
     }
-}
 
-impl Job<'_> {
-    pub(super) fn behind_links(
-        &self,
-        changes: &Changes,
-        survey: &Survey,
-    ) -> Result<BehindLinks, Error> {
-        let (disk, new) = (self.disk, &self.release.index().build);
+    pub(super) fn find(install: &Install, changes: &Changes, scan: &Scan) -> Result<Self, Error> {
+        let (disk, new) = (install.disk, install.build());
         let (mut live, mut dead) = (BTreeSet::new(), BTreeSet::new());
-        for (path, _) in survey.installed.iter().filter(|(_, it)| matches!(it, Found::Link(_))) {
+        for (path, _) in scan.installed.iter().filter(|(_, it)| matches!(it, Found::Link(_))) {
             let is_players = new.find(path).is_none_or(|entry| entry.kind == Kind::Folder);
             if is_players && !changes.cleared.contains_key(&**path) {
                 match disk.listed(path).canonicalize() {
@@ -50,17 +43,16 @@ impl Job<'_> {
                 }
             }
         }
-        let mut behind = BehindLinks::default();
-        for build in self.known_builds().into_iter().filter(|_| live.len() + dead.len() > 0) {
+        let mut behind = Self::default();
+        for build in install.known_builds().into_iter().filter(|_| live.len() + dead.len() > 0) {
             let mut kept = Vec::new();
             for entry in build.entries().iter().filter(|it| it.size() > 0) {
                 let path = &*entry.path;
-                let is_behind = |links: &BTreeSet<&str>| {
-                    path.match_indices('/').any(|(at, _)| links.contains(&path[..at]))
-                };
+                let is_behind =
+                    |links: &BTreeSet<&str>| folders_above(path).any(|it| links.contains(it));
                 let is_in_reach = is_behind(&live)
                     && seen_by_the_game(disk, path)?.is_some()
-                    && found::holds(&disk.listed(path), entry, build.piece_len(), self.pace)?;
+                    && found::holds(&disk.listed(path), entry, build.piece_len(), install.pace)?;
                 behind.in_reach.extend(is_in_reach.then(|| path.into()));
                 kept.extend((is_in_reach || is_behind(&dead)).then_some(path));
             }

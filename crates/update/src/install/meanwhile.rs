@@ -4,12 +4,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, Scope, Thread};
 use std::time::{Duration, Instant};
 
+use super::appliers::Queue;
 use super::deadline::Estimate;
 use super::disk::Disk;
 use super::early_check::{EarlyCheck, Unwritten};
 use super::pace::Pace;
 use super::plan::Plan;
-use super::queue::Queue;
 use super::step::Step;
 
 /// How often the end of the download is forecast.
@@ -35,7 +35,7 @@ pub(super) struct Meanwhile<'a> {
 }
 
 impl<'a> Meanwhile<'a> {
-    /// If the system refuses a thread, the plan's estimate stands and the survey reads everything.
+    /// If the system refuses a thread, the plan's estimate stands and the scan reads everything.
     pub(super) fn start<'s>(
         scope: &'s Scope<'s, '_>,
         (disk, pace): (&'a Disk, &'a Pace),

@@ -3,10 +3,12 @@
 use std::path::Path;
 
 use patchswarm_runtime::{self as runtime, file_name_of};
-use patchswarm_trust::{Game, Ledger, Manifest, Memory, PeerId, Relation};
+use patchswarm_trust::{Cohort, Game, Ledger, Manifest, Memory, PeerId, Relation};
 
 use super::disk::Disk;
+use super::notes::unless_full;
 use super::profile::{Arrival, Profile};
+use super::record::Record;
 use super::state::State;
 use crate::{Error, Release};
 
@@ -24,6 +26,24 @@ pub(crate) fn memory_of(install: &Path) -> Result<Option<Memory>, Error> {
     Profile::read(&disk)?.memory(&disk)
 }
 
+/// What decides which of its channel's releases the game in this folder takes.
+pub(crate) fn cohort_of(install: &Path) -> Result<Cohort, Error> {
+    let Some(disk) = Disk::existing(install)? else { return Ok(Cohort::default()) };
+    Ok(Profile::read(&disk)?.cohort(&disk))
+}
+
+/// Both of these, from one read of the profile.
+pub(crate) fn memory_and_cohort_of(install: &Path) -> Result<(Option<Memory>, Cohort), Error> {
+    let Some(disk) = Disk::existing(install)? else { return Ok(Default::default()) };
+    let profile = Profile::read(&disk)?;
+    Ok((profile.memory(&disk)?, profile.cohort(&disk)))
+}
+
+/// Gives the install this seed for good. The caller holds its lock.
+pub(crate) fn keep_seed(disk: &Disk, seed: [u8; 16]) -> Result<(), Error> {
+    Profile::change(disk, |it| it.cohort_seed = Some(seed))
+}
+
 /// Keeps what has been heard of the install's game, before anything is done by it. At a fork the manifest's side
 /// is taken, since only an origin's confirmation takes a manifest across one.
 pub(crate) fn remember(disk: &Disk, heard: &Manifest) -> Result<(), Error> {
@@ -35,11 +55,9 @@ pub(crate) fn remember(disk: &Disk, heard: &Manifest) -> Result<(), Error> {
     let mut after = before.clone();
     after.set_memory(memory);
     let is_urgent = after.handovers != before.handovers;
-    match after.replace(&before, disk) {
-        // A renewal, or another channel's release, must not fail a game that is up to date or half updated.
-        Err(error) if error.is_disk_full() && !is_urgent => Ok(()),
-        written => written,
-    }
+    let written = after.replace(&before, disk);
+    // A renewal, or another channel's release, must not fail a game that is up to date or half updated.
+    if is_urgent { written } else { unless_full(written) }
 }
 
 /// The manifest under all that the `held` memory adds to its own.
@@ -53,9 +71,15 @@ fn handovers_of(game: &Game) -> impl Iterator<Item = (PeerId, PeerId)> {
 }
 
 impl Profile {
+    fn cohort(self, disk: &Disk) -> Cohort {
+        // The record is far longer. One that cannot be read is met again by the update.
+        let last = self.last.or_else(|| Record::read_version(disk).ok()?);
+        Cohort { seed: self.cohort_seed, holds: last.map(|it| it.release) }
+    }
+
     pub(super) fn memory(&self, disk: &Disk) -> Result<Option<Memory>, Error> {
         // The profile's hash has held, so only a later format cannot be read.
-        let memory = self.memory.as_deref().map(Memory::from_bytes).transpose();
+        let memory = self.memory.as_ref().map(Memory::from_shared).transpose();
         memory.map_err(|_| Error::NewerInstall(disk.root().into()))
     }
 

@@ -35,30 +35,41 @@ impl Disk {
     /// Replaces one of the updater's notes. After a power cut it is the old one or the new one, and
     /// once this returns it is the new one.
     pub(super) fn keep<T: Serialize>(&self, name: &str, note: &T) -> Result<(), Error> {
-        // In one buffer of the right size, since a large game's record takes tens of megabytes.
-        let mut bytes = vec![0; size_of::<Digest>() + note_len(note) as usize];
-        let ((hash, body), path) = (bytes.split_at_mut(size_of::<Digest>()), self.own(name));
-        postcard::to_slice(note, body).expect("a note is plain data");
-        hash.copy_from_slice(&Digest::of(body).0);
-        let gate = |change, path: &Path| self.allow(change, path);
-        files::replace_synced(&self.place(&path), &bytes, Readers::Anyone, &gate)
+        self.keep_encoded(name, &encode(note))
+    }
+
+    pub(super) fn keep_encoded(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+        let (path, gate) = (self.own(name), |change, path: &Path| self.allow(change, path));
+        files::replace_synced(&self.place(&path), bytes, Readers::Anyone, &gate)
             .to("write", &path)?;
         self.sync_way_to(path.parent().unwrap_or(self.root()))
     }
 
     /// Keeps a note under both names. It writes only where that is missing, damaged or different.
-    pub(super) fn keep_twice<T>(&self, names: [&str; 2], note: &T) -> Result<(), Error>
-    where
-        T: Serialize + DeserializeOwned + PartialEq,
-    {
+    pub(super) fn keep_twice(&self, names: [&str; 2], note: &impl Serialize) -> Result<(), Error> {
+        let bytes = encode(note);
         for name in names {
-            match self.recall::<T>(name)? {
+            match self.has_encoded(name, &bytes)? {
                 // Whoever wrote it may have died before it reached the disk.
-                Some(kept) if kept == *note => self.sync(&self.own(name))?,
-                _ => self.keep(name, note)?,
+                true => self.sync(&self.own(name))?,
+                false => self.keep_encoded(name, &bytes)?,
             }
         }
         self.sync_way_to(&self.own(""))
+    }
+
+    /// For a full disk. The note's copy lends its room, until the next write.
+    pub(super) fn keep_without_copy(&self, name: &str, note: &impl Serialize) -> Result<(), Error> {
+        self.remove(&self.own(&format!("{name}.copy.new")))?;
+        self.forget(&format!("{name}.copy"))?;
+        self.keep(name, note)
+    }
+
+    pub(super) fn has_encoded(&self, name: &str, bytes: &[u8]) -> Result<bool, Error> {
+        match self.bytes_of(name, u64::MAX) {
+            Err(Error::NoteUnreadable(_)) => Ok(false),
+            found => Ok(found? == bytes),
+        }
     }
 
     pub(super) fn read_note<T: DeserializeOwned>(&self, name: &str) -> Result<Note<T>, Error> {
@@ -74,10 +85,11 @@ impl Disk {
     }
 
     /// Reads a note that is [kept twice](Self::keep_twice), and begins with the number of its format.
-    pub(super) fn read_twice<T>(&self, names: [&str; 2], format: u8) -> Result<Note<T>, Error>
-    where
-        T: DeserializeOwned,
-    {
+    pub(super) fn read_twice<T: DeserializeOwned>(
+        &self,
+        names: [&str; 2],
+        format: u8,
+    ) -> Result<Note<T>, Error> {
         Ok(self.read_twice_with_hash(names, format)?.map(|(note, _)| note))
     }
 
@@ -144,7 +156,7 @@ impl Disk {
         self.bytes_of(name, hash.0.len() as u64).is_ok_and(|it| it == hash.0)
     }
 
-    fn bytes_of(&self, note: &str, len_max: u64) -> Result<Vec<u8>, Error> {
+    pub(super) fn bytes_of(&self, note: &str, len_max: u64) -> Result<Vec<u8>, Error> {
         let path = self.own(note);
         let read = || {
             let mut bytes = Vec::new();
@@ -156,6 +168,20 @@ impl Disk {
         };
         reading::unless_damaged(read).to("read", &path)?.ok_or(Error::NoteUnreadable(path))
     }
+}
+
+/// For a note whose loss does less harm than an update that fails.
+pub(super) fn unless_full(written: Result<(), Error>) -> Result<(), Error> {
+    written.or_else(|error| if error.is_disk_full() { Ok(()) } else { Err(error) })
+}
+
+/// A note's hash and then its body, in one buffer, since a large game's record takes tens of megabytes.
+pub(super) fn encode(note: &impl Serialize) -> Vec<u8> {
+    let mut bytes = vec![0; size_of::<Digest>() + note_len(note) as usize];
+    let (hash, body) = bytes.split_at_mut(size_of::<Digest>());
+    postcard::to_slice(note, body).expect("a note is plain data");
+    hash.copy_from_slice(&Digest::of(body).0);
+    bytes
 }
 
 /// A note's hash and its body, if they agree.

@@ -6,8 +6,9 @@
 
 use patchswarm_trust::{ChannelState, Ledger, PatchId};
 
-use super::Job;
+use super::context::Install;
 use super::profile::Profile;
+use super::same_game::{descends_from, has_had};
 use super::state::Version;
 use crate::Error;
 
@@ -50,52 +51,45 @@ impl Rank {
     }
 }
 
-/// Whether the release is live on this channel, or has been.
-pub(super) fn has_had(channel: &ChannelState, release: PatchId) -> bool {
-    channel.serves(release) || channel.former.contains(&release)
+/// Whether this release would be a step back from the `installed` one, for which the publisher has not asked.
+pub(super) fn is_behind(install: &Install, installed: &Version) -> Result<bool, Error> {
+    let (profile, manifest) = (Profile::read(install.disk)?, install.manifest());
+    let (ledger, arrival) = (manifest.ledger(), profile.arrival_of(installed.release));
+    let own_channel = arrival.and_then(|it| it.channel.as_deref());
+    let unlocked_ms = (ledger.and_then(|it| it.unlock(installed.release)).map(|it| it.at_ms))
+        .or(arrival.and_then(|it| it.unlocked_ms))
+        .or(profile.choice.was_sealed(installed.release).then_some(0));
+    let mut held = Rank::new(installed.release, installed.number, unlocked_ms, ledger);
+    // A fix may be made ahead, and given out only after the unlock. No channel then shows that a manifest is stale.
+    if manifest.followed().is_none() || held.made_ms.is_none() {
+        held.made_ms = arrival.and_then(|it| it.out_by_ms).or(held.made_ms);
+    }
+    let is_meant = |channel| has_had(channel, installed.release) || held.is_covered_by(channel);
+    if manifest.followed().is_some_and(|it| Some(&*it.name) == own_channel)
+        || manifest.channel_state().is_some_and(is_meant)
+    {
+        return Ok(false);
+    }
+
+    let (index, offered) = (install.release.whole(), rank(install));
+    if offered.number >= held.number {
+        // A release always outranks its base.
+        let builds_on_it = index.mends.contains(&installed.release)
+            || install.record.state.builds().iter().any(|it| index.has_a_delta_from(it));
+        return Ok(held.came_out_after(offered) && !builds_on_it);
+    }
+    let was_rolled_back = (ledger.zip(own_channel).and_then(|(it, name)| it.channel(name)))
+        .is_some_and(|it| it.names(installed.release) && it.former.contains(&manifest.id()));
+    Ok(!offered.came_out_after(held)
+        || was_rolled_back
+        || descends_from(install.disk, installed, &index.build)?)
 }
 
-impl Job<'_> {
-    /// Whether this release would be a step back from the `installed` one, for which the publisher has not asked.
-    pub(super) fn is_behind(&self, installed: &Version) -> Result<bool, Error> {
-        let (profile, manifest) = (Profile::read(self.disk)?, self.release.manifest());
-        let (ledger, arrival) = (manifest.ledger(), profile.arrival_of(installed.release));
-        let own_channel = arrival.and_then(|it| it.channel.as_deref());
-        let unlocked_ms = (ledger.and_then(|it| it.unlock(installed.release)).map(|it| it.at_ms))
-            .or(arrival.and_then(|it| it.unlocked_ms))
-            .or(profile.choice.was_sealed(installed.release).then_some(0));
-        let mut held = Rank::new(installed.release, installed.number, unlocked_ms, ledger);
-        // A fix may be made ahead, and given out only after the unlock. No channel then shows that a manifest is stale.
-        if manifest.followed().is_none() || held.made_ms.is_none() {
-            held.made_ms = arrival.and_then(|it| it.out_by_ms).or(held.made_ms);
-        }
-        let is_meant = |channel| has_had(channel, installed.release) || held.is_covered_by(channel);
-        if manifest.followed().is_some_and(|it| Some(&*it.name) == own_channel)
-            || manifest.channel_state().is_some_and(is_meant)
-        {
-            return Ok(false);
-        }
-
-        let (index, offered) = (self.release.whole(), self.rank());
-        if offered.number >= held.number {
-            // A release always outranks its base.
-            let builds_on_it = index.mends.contains(&installed.release)
-                || self.record.state.builds().iter().any(|it| index.has_a_delta_from(it));
-            return Ok(held.came_out_after(offered) && !builds_on_it);
-        }
-        let was_rolled_back = (ledger.zip(own_channel).and_then(|(it, name)| it.channel(name)))
-            .is_some_and(|it| it.names(installed.release) && it.former.contains(&manifest.id()));
-        Ok(!offered.came_out_after(held)
-            || was_rolled_back
-            || self.descends_from(installed, [&index.build])?)
-    }
-
-    fn rank(&self) -> Rank {
-        let (release, manifest) = (self.release, self.release.manifest());
-        let unlocked_ms = match release.is_sealed() {
-            true => Some(u64::MAX),
-            false => release.key().map(|_| release.unlocked_ms.unwrap_or(0)),
-        };
-        Rank::new(manifest.id(), release.whole().number, unlocked_ms, manifest.ledger())
-    }
+fn rank(install: &Install) -> Rank {
+    let (release, manifest) = (&install.release, install.manifest());
+    let unlocked_ms = match release.is_sealed() {
+        true => Some(u64::MAX),
+        false => release.key().map(|_| release.unlocked_ms.unwrap_or(0)),
+    };
+    Rank::new(manifest.id(), release.whole().number, unlocked_ms, manifest.ledger())
 }

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::Controls;
-use patchswarm_trust::{PatchId, PeerId};
+use patchswarm_trust::{Manifest, PatchId, PeerId};
 use serde::Serialize;
 
 use crate::Error;
@@ -26,6 +26,17 @@ const WAIT_MAX: Duration = Duration::from_secs(600);
 #[serde(tag = "event", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Report {
+    /// The update is about to work on this release, whose parts have `game_bytes` in all. It comes again if the
+    /// channel goes on. `is_installed` and [`quick`](crate::Options::quick) tell how much work to expect.
+    Release {
+        release: PatchId,
+        version: String,
+        game_bytes: u64,
+        is_installed: bool,
+        quick: bool,
+        #[serde(skip)]
+        manifest: Box<Manifest>,
+    },
     /// When a phase begins, and a few times a second during it.
     Phase { phase: Phase, done_bytes: u64, total_bytes: u64 },
     /// The install has been checked. `from` names the build whose delta is used, if any is. If the
@@ -84,6 +95,8 @@ pub(crate) struct Pace {
     pub(crate) withdrawn: Arc<OnceLock<String>>,
     /// The version that the owner has been told it may start.
     pub(crate) playable: Arc<OnceLock<String>>,
+    /// The version that was put in place just as its channel went on, and why it is withdrawn, if it is.
+    pub(crate) passed: Arc<OnceLock<(String, Option<String>)>>,
     /// Held by whoever reports progress: the peer for as long as it runs, or else the heartbeat.
     pub(crate) reporter: Arc<Mutex<()>>,
     heeds_withdrawals: Arc<AtomicBool>,
@@ -101,8 +114,18 @@ pub(super) struct Meter<'a> {
 
 impl Pace {
     pub(crate) fn new(controls: Controls, tell: Arc<dyn Fn(Report) + Send + Sync>) -> Self {
-        let (withdrawn, playable, reporter, heeds_withdrawals, long_waits) = Default::default();
-        Self { controls, tell, withdrawn, playable, reporter, heeds_withdrawals, long_waits }
+        let (withdrawn, playable, passed, reporter, heeds_withdrawals, long_waits) =
+            Default::default();
+        Self {
+            controls,
+            tell,
+            withdrawn,
+            playable,
+            passed,
+            reporter,
+            heeds_withdrawals,
+            long_waits,
+        }
     }
 
     /// For work that nobody watches or stops.

@@ -8,8 +8,9 @@ use std::path::{Path, PathBuf};
 
 use patchswarm_trust::PatchId;
 
-use super::Job;
+use super::context::Install;
 use super::disk::{Disk, PARKED};
+use super::notes::unless_full;
 use super::profile::Reserved;
 use super::reading::{children, is_folder, is_present};
 use super::record::Record;
@@ -24,11 +25,21 @@ impl Disk {
     }
 
     pub(super) fn note_stages_owner(&self, release: PatchId) -> Result<(), Error> {
-        match (self.stages_owner()? != Some(release)).then(|| self.keep(NOTE, &release)) {
-            // The caller is about to make room.
-            Some(Err(error)) if !error.is_disk_full() => Err(error),
-            _ => Ok(()),
+        // If the disk is full, the caller is about to make room.
+        if self.stages_owner()? == Some(release) {
+            Ok(())
+        } else {
+            unless_full(self.keep(NOTE, &release))
         }
+    }
+
+    /// For when the stage stands in for objects that are not kept.
+    pub(super) fn sync_stage_for(&self, release: PatchId) -> Result<(), Error> {
+        let staged = children(&self.stage())?;
+        if !staged.is_empty() {
+            self.note_stages_owner(release)?;
+        }
+        self.sync_all(&staged.into_iter().chain([self.stage(), self.own("")]).collect())
     }
 
     /// Whether staged files stand in for some of this release's objects.
@@ -36,13 +47,13 @@ impl Disk {
         Ok(self.stages_owner()? == Some(release) || is_folder(&self.parked(release))?)
     }
 
-    /// For a reader, which must not move anything. It sees the stage that an update would [take](Job::take_the_stage).
+    /// For a reader, which must not move anything. It sees the stage that an update would [take](take_the_stage).
     pub(super) fn with_the_stage_of(mut self, release: &Release) -> Result<Self, Error> {
         let id = release.manifest().id();
         let is_anothers = match self.stages_owner()?.filter(|&it| it != id) {
             Some(owner) => {
                 Reserved::read(&self)?.keeps_despite(release, owner)
-                    && Record::read(&self)?.is_none_or(|it| it.state.half_done().is_none())
+                    && Record::read_commit(&self)?.is_none_or(|it| it.extended().is_some())
             }
             None => false,
         };
@@ -101,25 +112,23 @@ impl Disk {
     }
 }
 
-impl Job<'_> {
-    /// Gives the stage what was kept for this release, and what is no longer kept for any, as after a fix of it.
-    pub(super) fn take_the_stage(&self) -> Result<(), Error> {
-        let (disk, id) = (self.disk, self.release.manifest().id());
-        // The stage of a half updated game may hold that game's own paks.
-        if self.record.state.half_done().is_some() {
-            return Ok(());
-        }
-        disk.park_unless_for(Some(id))?;
-        let (owner, own) = (disk.stages_owner()?, disk.parked(id));
-        let kept = match is_folder(&own)? {
-            true => Some(own),
-            false if owner == Some(id) => None,
-            false => disk.no_longer_reserved()?.pop(),
-        };
-        if kept.is_some() || owner.is_some() {
-            disk.note_stages_owner(id)?;
-        }
-        kept.map(|it| disk.move_files(&it, &disk.stage())).transpose()?;
-        disk.no_longer_reserved()?.iter().try_for_each(|it| disk.remove_own(it))
+/// Gives the stage what was kept for this release, and what is no longer kept for any, as after a fix of it.
+pub(super) fn take_the_stage(install: &Install) -> Result<(), Error> {
+    let (disk, id) = (install.disk, install.id());
+    // The stage of a half updated game may hold that game's own paks.
+    if install.record.state.half_done().is_some() {
+        return Ok(());
     }
+    disk.park_unless_for(Some(id))?;
+    let (owner, own) = (disk.stages_owner()?, disk.parked(id));
+    let kept = match is_folder(&own)? {
+        true => Some(own),
+        false if owner == Some(id) => None,
+        false => disk.no_longer_reserved()?.pop(),
+    };
+    if kept.is_some() || owner.is_some() {
+        disk.note_stages_owner(id)?;
+    }
+    kept.map(|it| disk.move_files(&it, &disk.stage())).transpose()?;
+    disk.no_longer_reserved()?.iter().try_for_each(|it| disk.remove_own(it))
 }

@@ -9,9 +9,9 @@ use std::ops::Range;
 use patchswarm_trust::{Digest, Layout};
 
 use super::found::Found;
+use super::scan::Scan;
 use super::search::{Find, own_path};
 use super::step::{Body, PlanFile, Span, Step, Write};
-use super::survey::Survey;
 use crate::Release;
 use crate::format::segment::MADE_MAX;
 use crate::format::{Chunk, Entry, Index, Leg, Piece, Route, Start, with_starts};
@@ -48,15 +48,15 @@ impl Plan {
     /// generations in `held`, which rise, have been fetched already.
     pub(super) fn new(
         release: &Release,
-        (survey, finds): (&Survey, &[Find]),
+        (scan, finds): (&Scan, &[Find]),
         in_place: &BTreeSet<&str>,
         failed: &BTreeSet<u64>,
         held: &[u32],
     ) -> Self {
         let (index, mut chunks) = (release.index(), Chunks::default());
-        chunks.add_installed(index, survey);
+        chunks.add_installed(index, scan);
         finds.iter().for_each(|find| chunks.add_find(index, find));
-        chunks.add_wanted(index, survey, in_place);
+        chunks.add_wanted(index, scan, in_place);
         let start = Start {
             has: &|chunk| chunks.present.contains_key(chunk),
             holds: &|generation| held.binary_search(&generation).is_ok(),
@@ -73,12 +73,19 @@ impl Plan {
         let Chunks { files, in_place, .. } = chunks;
         Self { files, steps, in_place, payload, generations, download_bytes }
     }
-}
 
-impl Body {
-    pub(super) fn generations(&self, layout: &Layout) -> Range<u32> {
-        let stride = layout.stride();
-        (self.bytes.start / stride) as u32..self.bytes.end.div_ceil(stride) as u32
+    /// The steps that read each of these generations, which rise.
+    pub(super) fn steps_reading(
+        &self,
+        generations: &[u32],
+        layout: &Layout,
+    ) -> BTreeMap<u32, Vec<&Step>> {
+        let mut steps = BTreeMap::<_, Vec<_>>::new();
+        for step in &self.steps {
+            let read = step.generations(layout).filter(|it| generations.binary_search(it).is_ok());
+            read.for_each(|generation| steps.entry(generation).or_default().push(step));
+        }
+        steps
     }
 }
 
@@ -101,9 +108,9 @@ impl Chunks {
     }
 
     /// The install has a chunk if it has each piece that the chunk overlaps in some version of a file.
-    fn add_installed(&mut self, index: &Index, survey: &Survey) {
-        let (step, mut pieces) = (u64::from(survey.piece_len), HashMap::<Digest, Span>::new());
-        for (path, found) in &survey.installed {
+    fn add_installed(&mut self, index: &Index, scan: &Scan) {
+        let (step, mut pieces) = (u64::from(scan.piece_len), HashMap::<Digest, Span>::new());
+        for (path, found) in &scan.installed {
             let Found::File(found) = found else { continue };
             let file = self.file(path, false, found.len);
             for (&hash, offset) in found.pieces.iter().zip((0..).map(|place| place * step)) {
@@ -114,7 +121,7 @@ impl Chunks {
         }
         for (version, chunk) in index.chunks_across_pieces() {
             let own =
-                self.numbers.get(&(version.path.clone(), false)).zip(survey.file(&version.path));
+                self.numbers.get(&(version.path.clone(), false)).zip(scan.file(&version.path));
             let part = |place: usize| {
                 let (hash, start) = (version.hashes()[place], place as u64 * step);
                 let (file, offset) = match own.filter(|(_, it)| it.pieces.get(place) == Some(&hash))
@@ -126,7 +133,7 @@ impl Chunks {
                 let to = (chunk.offset + u64::from(chunk.len)).min(start + step);
                 Some(Span { file, offset: offset + from - start, len: (to - from) as u32 })
             };
-            if let Some(spans) = chunk.places(survey.piece_len).map(part).collect() {
+            if let Some(spans) = chunk.places(scan.piece_len).map(part).collect() {
                 self.add(chunk.chunk(), joined(spans));
             }
         }
@@ -144,22 +151,20 @@ impl Chunks {
         }
     }
 
-    fn add_wanted(&mut self, index: &Index, survey: &Survey, in_place: &BTreeSet<&str>) {
-        let is_unfinished = |entry: &Entry| entry.size() > 0 && !survey.has(entry);
+    fn add_wanted(&mut self, index: &Index, scan: &Scan, in_place: &BTreeSet<&str>) {
+        let is_unfinished = |entry: &Entry| entry.size() > 0 && !scan.has(entry);
         for (place, entry) in
             index.build.entries().iter().enumerate().filter(|it| is_unfinished(it.1))
         {
-            let rewritten = survey.file(&entry.path).filter(|_| in_place.contains(&*entry.path));
+            let rewritten = scan.file(&entry.path).filter(|_| in_place.contains(&*entry.path));
             let (file, target) = match rewritten {
                 Some(target) => (self.file(&entry.path, false, target.len), rewritten),
-                None => {
-                    (self.file(&entry.path, true, entry.size()), survey.staged_file(&entry.path))
-                }
+                None => (self.file(&entry.path, true, entry.size()), scan.staged_file(&entry.path)),
             };
             self.in_place.extend(rewritten.map(|_| file));
             for placed @ Piece { len, offset, .. } in index.cuts.of_entry(&index.build, place) {
                 let (chunk, span) = (placed.chunk(), Span { file, offset, len });
-                let places = placed.places(survey.piece_len);
+                let places = placed.places(scan.piece_len);
                 let found = target.and_then(|it| it.pieces.get(places.clone()));
                 if found == Some(&entry.hashes()[places])
                     || self.lying.contains(&(chunk, file, offset))

@@ -9,7 +9,8 @@ use std::time::{Duration, SystemTime};
 use patchswarm_trust::{Digest, ENTRIES_MAX, PatchId};
 use serde::{Deserialize, Serialize};
 
-use super::Job;
+use super::context::Install;
+use super::notes::unless_full;
 use crate::format::{Holding, OWN_FOLDER, Outline, Prints, Segment};
 use crate::{Error, Parts};
 
@@ -22,7 +23,7 @@ const CHANGED_MAX: u64 = 32;
 /// About a second's work.
 const PATHS_HASHED_MAX: usize = 10_000_000;
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Note {
     release: PatchId,
     /// Of its whole build, and of those that are nearly the same, the nearest first.
@@ -31,74 +32,67 @@ struct Note {
     absent: Vec<String>,
 }
 
-impl Job<'_> {
-    /// Once the release is installed.
-    pub(super) fn keep_prints(&self) -> Result<(), Error> {
-        let (release, whole) = (self.release.manifest().id(), self.release.whole());
-        let changed = |place| whole.chain(place).map(Segment::made).sum::<u64>();
-        let mut near = Vec::from_iter((1..whole.payloads.len()).map(|it| (changed(it), it)));
-        near.retain(|(bytes, _)| *bytes <= whole.build.size() / CHANGED_MAX);
-        near.sort_unstable();
-        if near.is_empty() && whole.parts.is_empty() {
-            return Ok(());
-        }
-        let builds =
-            [&whole.build].into_iter().chain(near.iter().map(|it| &whole.payloads[it.1].from));
-        let absent =
-            &self.release.numbers(&Parts::All) - &whole.parts_in(&self.release.index().build);
-        let note = Note {
-            release,
-            prints: builds.map(Prints::of).collect(),
-            absent: whole.names_of(&absent),
-        };
-        if self.disk.recall(NOTE)?.as_ref() == Some(&note) {
-            return Ok(());
-        }
-        match self.disk.keep(NOTE, &note) {
-            Err(error) if error.is_disk_full() => Ok(()),
-            kept => kept,
-        }
+/// Once the release is installed.
+pub(super) fn keep(install: &Install) -> Result<(), Error> {
+    let (release, whole) = (install.id(), install.release.whole());
+    let absent = &install.release.numbers(&Parts::All) - &whole.parts_in(install.build());
+    let absent = whole.names_of(&absent);
+    if install
+        .disk
+        .recall::<Note>(NOTE)?
+        .is_some_and(|it| it.release == release && it.absent == absent)
+    {
+        return Ok(());
     }
-
-    pub(super) fn as_outlined(&self, outline: &Outline) -> Result<Holding, Error> {
-        let Some(held) = self.record.state.playable() else {
-            return Ok(Holding {
-                names: self.files_in_the_folder().as_ref().map(shapes_of).unwrap_or_default(),
-                ..Holding::default()
-            });
-        };
-        let id = held.version.release;
-        let (prints, absent) = match self.disk.recall::<Note>(NOTE)?.filter(|it| it.release == id) {
-            Some(Note { prints, absent, .. }) => (prints, absent),
-            None => (vec![Prints::of(&held.build)], Vec::new()),
-        };
-        let name =
-            |it: &Prints| if it.piece_len == outline.piece_len { it.contents } else { it.shape };
-        Ok(Holding {
-            names: [Digest(id.0)].into_iter().chain(prints.iter().map(name)).collect(),
-            absent: self.release.numbers(&Parts::Only(absent)),
-        })
+    let changed = |place| whole.chain(place).map(Segment::made).sum::<u64>();
+    let mut near = Vec::from_iter((1..whole.payloads.len()).map(|it| (changed(it), it)));
+    near.retain(|(bytes, _)| *bytes <= whole.build.size() / CHANGED_MAX);
+    near.sort_unstable();
+    if near.is_empty() && whole.parts.is_empty() {
+        return Ok(());
     }
+    let builds = [&whole.build].into_iter().chain(near.iter().map(|it| &whole.payloads[it.1].from));
+    let note = Note { release, prints: builds.map(Prints::of).collect(), absent };
+    unless_full(install.disk.keep(NOTE, &note))
+}
 
-    /// For a game that came by other means. No file is opened.
-    fn files_in_the_folder(&self) -> Option<Files> {
-        let (mut files, mut unread, mut left) = (BTreeMap::new(), vec![String::new()], ENTRIES_MAX);
-        while let Some(folder) = unread.pop() {
-            for child in self.disk.root().join(&folder).read_dir().ok()? {
-                let child = child.ok()?;
-                let path = format!("{folder}{}", child.file_name().to_str()?);
-                left = left.checked_sub(1)?;
-                match child.metadata().ok()? {
-                    found if found.is_dir() && path != OWN_FOLDER => unread.push(path + "/"),
-                    found if found.is_file() && found.len() > 0 => {
-                        _ = files.insert(path, (found.len(), found.modified().ok()))
-                    }
-                    _ => {}
+pub(super) fn as_outlined(install: &Install, outline: &Outline) -> Result<Holding, Error> {
+    let Some(held) = install.record.state.playable() else {
+        return Ok(Holding {
+            names: files_in_the_folder(install).as_ref().map(shapes_of).unwrap_or_default(),
+            ..Holding::default()
+        });
+    };
+    let id = held.version.release;
+    let (prints, absent) = match install.disk.recall::<Note>(NOTE)?.filter(|it| it.release == id) {
+        Some(Note { prints, absent, .. }) => (prints, absent),
+        None => (vec![Prints::of(&held.build)], Vec::new()),
+    };
+    let name = |it: &Prints| if it.piece_len == outline.piece_len { it.contents } else { it.shape };
+    Ok(Holding {
+        names: [Digest(id.0)].into_iter().chain(prints.iter().map(name)).collect(),
+        absent: install.release.numbers(&Parts::Only(absent)),
+    })
+}
+
+/// For a game that came by other means. No file is opened.
+fn files_in_the_folder(install: &Install) -> Option<Files> {
+    let (mut files, mut unread, mut left) = (BTreeMap::new(), vec![String::new()], ENTRIES_MAX);
+    while let Some(folder) = unread.pop() {
+        for child in install.disk.root().join(&folder).read_dir().ok()? {
+            let child = child.ok()?;
+            let path = format!("{folder}{}", child.file_name().to_str()?);
+            left = left.checked_sub(1)?;
+            match child.metadata().ok()? {
+                found if found.is_dir() && path != OWN_FOLDER => unread.push(path + "/"),
+                found if found.is_file() && found.len() > 0 => {
+                    _ = files.insert(path, (found.len(), found.modified().ok()))
                 }
+                _ => {}
             }
         }
-        Some(files)
     }
+    Some(files)
 }
 
 /// The length and the time of each that is not empty.

@@ -5,8 +5,8 @@ use std::sync::PoisonError;
 use super::disk::Disk;
 use super::migrate;
 use super::notes::{Note, note_len};
-use super::obstacles::check_readable;
 use super::profile::Profile;
+use super::reading::check_readable;
 use crate::Error;
 
 pub(super) const COPIES: [&str; 2] = ["profile", "profile.copy"];
@@ -63,9 +63,7 @@ impl Profile {
                     && has_shrunk
                     && disk.recall::<(u8, Self)>(COPIES[0])?.is_some() =>
             {
-                disk.remove(&disk.own(&format!("{}.new", COPIES[1])))?;
-                disk.forget(COPIES[1])?;
-                disk.keep(COPIES[0], &note)?;
+                disk.keep_without_copy(COPIES[0], &note)?
             }
             written => written?,
         }

@@ -39,6 +39,42 @@ pub(super) fn children(folder: &Path) -> Result<Vec<PathBuf>, Error> {
     Ok(listed.map(|child| Ok(child?.path())).collect::<io::Result<_>>().to("read", folder)?)
 }
 
+pub(super) type Walked = (Vec<PathBuf>, Vec<(String, PathBuf)>);
+
+/// The folders from `top` down, each after its parent, and all else with its path from there.
+pub(super) fn walk(top: &Path) -> Result<Walked, Error> {
+    let (mut folders, mut files) = (Vec::new(), Vec::new());
+    let mut unread = vec![(String::new(), top.to_path_buf())];
+    while let Some((prefix, folder)) = unread.pop() {
+        for child in children(&folder)? {
+            let path = format!("{prefix}{}", child.file_name().unwrap_or_default().display());
+            match is_folder(&child)? {
+                true => unread.push((path + "/", child)),
+                false => files.push((path, child)),
+            }
+        }
+        folders.push(folder);
+    }
+    files.sort();
+    Ok((folders, files))
+}
+
+/// A folder that may only be entered can be changed, but not opened to be synced.
+pub(super) fn check_readable(folder: &Path) -> Result<(), Error> {
+    match folder.read_dir() {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            Err(Error::Unreadable(folder.into()))
+        }
+        opened => Ok(opened.map(drop).to("read", folder)?),
+    }
+}
+
+/// The change time of what is at `path`, which no program can set.
+pub(super) fn changed_at(path: &Path) -> Result<Option<(i64, i64)>, Error> {
+    let marks = metadata(path)?.map(|it| files::marks_at(path, &it)).transpose();
+    Ok(marks.to("read", path)?.map(|it| it.changed))
+}
+
 /// The disk that a file takes, which is less than its length if it has holes.
 pub(super) fn bytes_held(path: &Path) -> Result<u64, Error> {
     let held = |file: File| Ok(fs4::FileExt::allocated_size(&file)?.min(file.metadata()?.len()));
@@ -60,6 +96,14 @@ pub(super) fn open_at(place: &Place) -> io::Result<Option<File>> {
         Err(_) if place.kind().is_ok_and(|kind| kind != Kind::File) => Ok(None),
         opened => if_present(opened),
     }
+}
+
+/// What a read leaves unfilled must not hold an earlier step's bytes.
+pub(super) fn zeroed(buffer: &mut Vec<u8>, len: usize) -> &mut [u8] {
+    buffer.clear();
+    buffer.reserve_exact(len);
+    buffer.resize(len, 0);
+    buffer
 }
 
 /// Returns false for a bad sector. That, like what lies past the file's end, leaves the buffer

@@ -12,14 +12,13 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
 use super::download::Download;
-use super::found::{self, Found};
+use super::found::{self, Found, Trusted};
 use super::pace::{Meter, Pace, Phase};
 use super::plan::Plan;
 use super::reading::{self, Patience};
+use super::scan::Scan;
 use super::schedule::{Batch, Block, Schedule, blocks};
 use super::step::{Buffers, FILE_LEN_MAX, Files, PlanFile, Span};
-use super::survey::Survey;
-use super::taking::Trusted;
 use super::{mapping, taking};
 use crate::Error;
 use crate::format::{Build, SegmentKey, is_listable};
@@ -40,8 +39,8 @@ pub(super) struct Rewrite {
     files: Vec<PlanFile>,
     /// The files that are rewritten, and their new lengths.
     targets: BTreeMap<u32, u64>,
-    /// What the survey found at their paths, in pieces of `piece_len`.
-    surveyed: BTreeMap<String, Found>,
+    /// What the scan found at their paths, in pieces of `piece_len`.
+    scanned: BTreeMap<String, Found>,
     piece_len: u32,
     download: Download,
     schedule: Schedule,
@@ -58,21 +57,20 @@ struct OldBytes<'a> {
 
 impl Rewrite {
     pub(super) fn new(
-        plan: &Plan,
+        Plan { mut files, in_place, .. }: Plan,
         schedule: Schedule,
-        (build, survey): (&Build, &Survey),
+        (build, scan): (&Build, &Scan),
         download: Download,
     ) -> Self {
-        let (mut files, mut targets) = (plan.files.clone(), BTreeMap::new());
-        let mut surveyed = BTreeMap::new();
-        for &number in &plan.in_place {
+        let (mut targets, mut scanned) = (BTreeMap::new(), BTreeMap::new());
+        for number in in_place {
             let file = &mut files[number as usize];
             let len = build.find(&file.path).map_or(0, |entry| entry.size());
             (file.is_staged, file.len) = (true, file.len.max(len));
             targets.insert(number, len);
-            surveyed.insert(file.path.clone(), survey.installed[&file.path].clone());
+            scanned.insert(file.path.clone(), scan.installed[&file.path].clone());
         }
-        Self { files, targets, surveyed, piece_len: build.piece_len(), download, schedule }
+        Self { files, targets, scanned, piece_len: build.piece_len(), download, schedule }
     }
 
     /// One that an earlier run began.
@@ -98,7 +96,7 @@ impl Rewrite {
     fn is_harmless(&self) -> bool {
         let is_target = |(&number, &len): (&u32, &u64)| {
             let file = self.files.get(number as usize).filter(|file| file.is_staged);
-            let old = file.and_then(|file| self.surveyed.get(&file.path)?.as_file());
+            let old = file.and_then(|file| self.scanned.get(&file.path)?.as_file());
             let pieces = |len: u64| len.div_ceil(self.piece_len.into());
             len <= FILE_LEN_MAX && old.is_some_and(|old| pieces(old.len) == old.pieces.len() as u64)
         };
@@ -127,7 +125,7 @@ impl Rewrite {
     pub(super) fn unwritten_pieces(&self) -> Trusted {
         let (step, mut kept) = (u64::from(self.piece_len), Trusted::new());
         for (path, &len) in self.paths().zip(self.targets.values()) {
-            let Some(old) = self.surveyed[path].as_file() else { continue };
+            let Some(old) = self.scanned[path].as_file() else { continue };
             kept.insert(path.into(), old.pieces[..(len.min(old.len) / step) as usize].into());
         }
         let writes = self.schedule.steps().flat_map(|step| &step.writes);
@@ -153,7 +151,7 @@ impl Rewrite {
         }
         for path in self.paths() {
             let (is_staged, old) =
-                (reading::is_present(&disk.staged(path))?, self.surveyed.get(path));
+                (reading::is_present(&disk.staged(path))?, self.scanned.get(path));
             if !reading::is_present(&disk.listed(path))?
                 || (is_staged && !found::is_unchanged(disk, (path, old), self.piece_len, false)?)
             {
@@ -200,7 +198,7 @@ impl Rewrite {
         disk.keep(JOURNAL, self)
     }
 
-    /// A step that comes out wrong, since something has rotted, is left out. The next survey finds
+    /// A step that comes out wrong, since something has rotted, is left out. The next scan finds
     /// its pieces missing. Returns false if it was given up before it overwrote anything.
     pub(super) fn finish(
         &self,
@@ -261,7 +259,7 @@ impl Rewrite {
     /// Moves the files to the stage, and gives them and the stash their room. If a file is no longer
     /// the one that the plan was made for, is in use, or cannot grow, the rewrite is given up.
     fn take_files(&self, disk: &Disk, trusted: &Trusted, pace: &Pace) -> Result<bool, Error> {
-        let old = |path| Some((path, self.surveyed.get(path)?.as_file()?));
+        let old = |path| Some((path, self.scanned.get(path)?.as_file()?));
         let paks: Vec<_> = self.paths().filter_map(old).collect();
         let take_all = || {
             mapping::put_back_last_byte(disk)?;
@@ -275,7 +273,7 @@ impl Rewrite {
         };
         let taken = take_all();
         if taken.as_ref().map_or_else(is_refusal, |is_taken| !is_taken) {
-            // Nothing has been overwritten, so the next survey starts afresh.
+            // Nothing has been overwritten, so the next scan starts afresh.
             mapping::put_back_last_byte(disk)?;
             paks.iter().try_for_each(|(path, old)| taking::put_back(disk, path, old))?;
             drop_journal(disk)?;
@@ -284,7 +282,7 @@ impl Rewrite {
     }
 
     fn is_unchanged(&self, disk: &Disk, path: &str) -> Result<bool, Error> {
-        found::is_unchanged(disk, (path, self.surveyed.get(path)), self.piece_len, true)
+        found::is_unchanged(disk, (path, self.scanned.get(path)), self.piece_len, true)
     }
 
     fn run(

@@ -8,11 +8,10 @@ use std::path::Path;
 use patchswarm_runtime::files::FileContext;
 use patchswarm_trust::Digest;
 
-use super::Job;
 use super::found::{self, Found, FoundFile};
 use super::pace::{Meter, Phase};
 use super::reading;
-use super::survey::Survey;
+use super::scan::Scan;
 use crate::Error;
 use crate::format::{Chunk, Cutter, Entry, Index, Piece, with_starts};
 
@@ -56,107 +55,107 @@ impl Find {
     }
 }
 
-impl Job<'_> {
-    /// Changes nothing.
-    pub(super) fn search(&self, survey: &Survey) -> Result<Vec<Find>, Error> {
-        let (index, mut finds) = (self.release.index(), Vec::new());
-        let unfinished = index.build.entries().iter().filter(|it| !survey.has(it));
-        let unfinished = Vec::from_iter(unfinished.filter(|it| index.cuts.get(it).is_some()));
-        for entry in &unfinished {
-            if let Some(file) = survey.staged_file(&entry.path) {
-                finds.push(self.probe(entry, entry.path.clone(), file)?);
-            }
-            let spare = spare_path(&entry.path);
-            if let Some(Found::File(file)) = found::look(&self.disk.staged(&spare))? {
-                finds.push(self.probe(entry, spare, &file)?);
-            }
+/// Changes nothing.
+pub(super) fn search(index: &Index, scan: &Scan) -> Result<Vec<Find>, Error> {
+    let mut finds = Vec::new();
+    let unfinished = index.build.entries().iter().filter(|it| !scan.has(it));
+    let unfinished = Vec::from_iter(unfinished.filter(|it| index.cuts.get(it).is_some()));
+    for entry in &unfinished {
+        if let Some(file) = scan.staged_file(&entry.path) {
+            finds.push(probe(index, scan, entry, entry.path.clone(), file)?);
         }
-        if !unfinished.is_empty() {
-            finds.extend(self.cut_unknown(survey)?);
+        let spare = spare_path(&entry.path);
+        if let Some(Found::File(file)) = found::look(&scan.disk.staged(&spare))? {
+            finds.push(probe(index, scan, entry, spare, &file)?);
         }
-        Ok(finds)
     }
+    if !unfinished.is_empty() {
+        finds.extend(cut_unknown(index, scan)?);
+    }
+    Ok(finds)
+}
 
-    /// Tries the places of the chunks of the new version, and of any other that has the file's length.
-    fn probe(&self, new: &Entry, path: String, file: &FoundFile) -> Result<Find, Error> {
-        let (index, on_disk) = (self.release.index(), self.disk.place(&self.disk.staged(&path)));
-        let versions = index.builds().filter_map(|build| build.find(&new.path));
-        let (mut tried, mut chunks, mut bytes) = (HashSet::new(), Vec::new(), Vec::new());
-        let mut holds = |offset, chunk: Chunk| {
-            bytes.resize(HOLE_LEN.min(chunk.len as usize), 0);
-            reading::read_from(&on_disk, offset, &mut bytes)?;
-            if bytes.iter().all(|&byte| byte == 0) {
-                return Ok(false);
-            }
-            bytes.resize(chunk.len as usize, 0);
-            reading::read_from(&on_disk, offset, &mut bytes)
-                .map(|_| Digest::of(&bytes) == chunk.hash)
-        };
-        for version in versions.filter(|it| *it == new || it.size() == file.len) {
-            let own = with_starts(index.cuts.get(version).into_iter().flatten().copied());
-            for (offset, chunk @ Chunk { hash, len }) in own.filter(|it| tried.insert(*it)) {
-                self.pace.go_on()?;
-                let places = Piece { hash, len, entry: 0, offset }.places(index.build.piece_len());
-                let is_known = file.pieces.get(places.clone()) == Some(&version.hashes()[places]);
-                let is_inside = offset + u64::from(len) <= file.len;
-                if is_known || is_inside && holds(offset, chunk).to("read", &on_disk)? {
-                    chunks.push((offset, chunk));
-                }
+/// Tries the places of the chunks of the new version, and of any other that has the file's length.
+fn probe(
+    index: &Index,
+    scan: &Scan,
+    new: &Entry,
+    path: String,
+    file: &FoundFile,
+) -> Result<Find, Error> {
+    let on_disk = scan.disk.place(&scan.disk.staged(&path));
+    let versions = index.builds().filter_map(|build| build.find(&new.path));
+    let (mut tried, mut chunks, mut bytes) = (HashSet::new(), Vec::new(), Vec::new());
+    let mut holds = |offset, chunk: Chunk| {
+        bytes.resize(HOLE_LEN.min(chunk.len as usize), 0);
+        reading::read_from(&on_disk, offset, &mut bytes)?;
+        if bytes.iter().all(|&byte| byte == 0) {
+            return Ok(false);
+        }
+        bytes.resize(chunk.len as usize, 0);
+        reading::read_from(&on_disk, offset, &mut bytes).map(|_| Digest::of(&bytes) == chunk.hash)
+    };
+    for version in versions.filter(|it| *it == new || it.size() == file.len) {
+        let own = with_starts(index.cuts.get(version).into_iter().flatten().copied());
+        for (offset, chunk @ Chunk { hash, len }) in own.filter(|it| tried.insert(*it)) {
+            scan.pace.go_on()?;
+            let places = Piece { hash, len, entry: 0, offset }.places(index.build.piece_len());
+            let is_known = file.pieces.get(places.clone()) == Some(&version.hashes()[places]);
+            let is_inside = offset + u64::from(len) <= file.len;
+            if is_known || is_inside && holds(offset, chunk).to("read", &on_disk)? {
+                chunks.push((offset, chunk));
             }
         }
-        Ok(Find { path, is_staged: true, len: file.len, chunks })
     }
+    Ok(Find { path, is_staged: true, len: file.len, chunks })
+}
 
-    /// Cuts the stretches of the game's files whose pieces no build lists.
-    fn cut_unknown(&self, survey: &Survey) -> Result<Vec<Find>, Error> {
-        let index = self.release.index();
-        let files = index.builds().flat_map(|build| build.entries());
-        let listed: HashSet<_> = files.flat_map(|file| file.hashes()).collect();
-        let unknown = Vec::from_iter(survey.installed.iter().filter_map(|(path, found)| {
-            let file = found.as_file().filter(|_| !survey.kept.contains(path))?;
-            let stretches = stretches(file, &listed, index.build.piece_len().into());
-            (!stretches.is_empty()).then_some((path, file.len, stretches))
-        }));
-        if unknown.is_empty() {
-            return Ok(Vec::new());
-        }
-        let total = unknown.iter().flat_map(|it| &it.2).map(|it| it.end - it.start).sum();
-        let (meter, mut finds) = (self.pace.start(Phase::Checking, total), Vec::new());
-        for (path, len, stretches) in unknown {
-            let mut chunks = Vec::new();
-            for stretch in stretches {
-                chunks.extend(self.cut(&self.disk.listed(path), stretch, &meter)?);
-            }
-            finds.push(Find { path: path.clone(), is_staged: false, len, chunks });
-        }
-        Ok(finds)
+/// Cuts the stretches of the game's files whose pieces no build lists.
+fn cut_unknown(index: &Index, scan: &Scan) -> Result<Vec<Find>, Error> {
+    let files = index.builds().flat_map(|build| build.entries());
+    let listed: HashSet<_> = files.flat_map(|file| file.hashes()).collect();
+    let unknown = Vec::from_iter(scan.installed.iter().filter_map(|(path, found)| {
+        let file = found.as_file().filter(|_| !scan.kept.contains(path))?;
+        let stretches = stretches(file, &listed, index.build.piece_len().into());
+        (!stretches.is_empty()).then_some((path, file.len, stretches))
+    }));
+    if unknown.is_empty() {
+        return Ok(Vec::new());
     }
+    let total = unknown.iter().flat_map(|it| &it.2).map(|it| it.end - it.start).sum();
+    let (meter, mut finds) = (scan.pace.start(Phase::Checking, total), Vec::new());
+    for (path, len, stretches) in unknown {
+        let mut chunks = Vec::new();
+        for stretch in stretches {
+            chunks.extend(cut(scan, &scan.disk.listed(path), stretch, &meter)?);
+        }
+        finds.push(Find { path: path.clone(), is_staged: false, len, chunks });
+    }
+    Ok(finds)
+}
 
-    /// Leaves out the chunks that touch a piece with a bad sector.
-    fn cut(
-        &self,
-        path: &Path,
-        range: Range<u64>,
-        meter: &Meter,
-    ) -> Result<Vec<(u64, Chunk)>, Error> {
-        let (piece_len, place) = (self.release.index().build.piece_len(), self.disk.place(path));
-        let (mut cutter, mut bytes, mut bad) =
-            (Cutter::new(piece_len), Vec::new(), BTreeSet::new());
-        for offset in range.clone().step_by(piece_len as usize) {
-            bytes.resize((range.end - offset).min(piece_len.into()) as usize, 0);
-            if !reading::read_from(&place, offset, &mut bytes).to("read", path)? {
-                bad.insert((offset / u64::from(piece_len)) as usize);
-            }
-            cutter.add(&bytes);
-            meter.add(bytes.len() as u64)?;
+/// Leaves out the chunks that touch a piece with a bad sector.
+fn cut(
+    scan: &Scan,
+    path: &Path,
+    range: Range<u64>,
+    meter: &Meter,
+) -> Result<Vec<(u64, Chunk)>, Error> {
+    let (piece_len, place) = (scan.piece_len, scan.disk.place(path));
+    let (mut cutter, mut bytes, mut bad) = (Cutter::new(piece_len), Vec::new(), BTreeSet::new());
+    for offset in range.clone().step_by(piece_len as usize) {
+        bytes.resize((range.end - offset).min(piece_len.into()) as usize, 0);
+        if !reading::read_from(&place, offset, &mut bytes).to("read", path)? {
+            bad.insert((offset / u64::from(piece_len)) as usize);
         }
-        let is_sound = |&(offset, Chunk { hash, len }): &(u64, Chunk)| {
-            bad.range(Piece { hash, len, entry: 0, offset }.places(piece_len)).next().is_none()
-        };
-        let chunks =
-            with_starts(cutter.finish()).map(|(start, chunk)| (range.start + start, chunk));
-        Ok(chunks.filter(is_sound).collect())
+        cutter.add(&bytes);
+        meter.add(bytes.len() as u64)?;
     }
+    let is_sound = |&(offset, Chunk { hash, len }): &(u64, Chunk)| {
+        bad.range(Piece { hash, len, entry: 0, offset }.places(piece_len)).next().is_none()
+    };
+    let chunks = with_starts(cutter.finish()).map(|(start, chunk)| (range.start + start, chunk));
+    Ok(chunks.filter(is_sound).collect())
 }
 
 /// Each reaches two pieces further back, within which its cuts fall into step with the release's, and one

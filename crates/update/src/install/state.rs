@@ -11,14 +11,14 @@ use serde::{Deserialize, Serialize};
 
 use super::web_place::WebPlace;
 use crate::Release;
-use crate::format::{Build, Entry};
+use crate::format::{Build, Entry, is_listable};
 
 /// What an install remembers of its files. The [profile](super::profile) has the rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Record {
     pub(super) state: State,
     /// Parts of other builds that may still be here, for a later update to clear away: the empty
-    /// files and folders of a release that was taken back, and dropped files behind a link.
+    /// files, folders and edited programs of a release that was taken back, and dropped files behind a link.
     pub(super) leftovers: Vec<Build>,
 }
 
@@ -43,14 +43,15 @@ pub(super) struct Version {
     pub(super) number: u64,
 }
 
+/// For each entry, the file's modification time when it was found right. One that has since been found wrong has none.
+pub(super) type Times = Vec<Option<Duration>>;
+
 /// A release that an update has verified and synced here.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Held {
     pub(super) version: Version,
     pub(super) build: Build,
-    /// For each entry, the file's modification time when it was found right. One that has since
-    /// been found wrong has none.
-    pub(super) times: Vec<Option<Duration>>,
+    pub(super) times: Times,
     /// See [`Index::kept`](crate::format::Index::kept).
     pub(super) kept: BTreeSet<String>,
 }
@@ -146,9 +147,26 @@ impl State {
         if let Self::Committing(commit) = self { Some(commit) } else { None }
     }
 
+    pub(super) fn is_committing(&self, release: PatchId) -> bool {
+        self.commit().is_some_and(|it| it.to.version.release == release)
+    }
+
+    pub(super) fn is_unrecorded(&self) -> bool {
+        matches!(self, Self::Unrecorded(_))
+    }
+
+    pub(super) fn held(&self) -> Option<&Held> {
+        if let Self::Holds(held) = self { Some(held) } else { None }
+    }
+
+    /// The release that is held, or that was until the commit.
+    pub(super) fn last_held(&self) -> Option<&Held> {
+        self.held().or_else(|| self.commit()?.start())
+    }
+
     /// The release that the game may be played with, though a later part is being added.
     pub(super) fn playable(&self) -> Option<&Held> {
-        if let Self::Holds(held) = self { Some(held) } else { self.commit()?.extended() }
+        self.held().or_else(|| self.commit()?.extended())
     }
 
     /// A commit that keeps the game from being played.
@@ -189,16 +207,34 @@ impl Target {
 }
 
 impl Held {
-    /// The file at `path`, and the time with which it had that entry's hashes. A kept file is right with any.
-    pub(super) fn verified(&self, path: &str) -> Option<(&Entry, Duration)> {
-        let entries = self.build.entries();
-        let place = entries.binary_search_by(|entry| entry.path.as_str().cmp(path)).ok()?;
-        let time = self.times.get(place)?.filter(|_| !self.kept.contains(path))?;
-        Some((&entries[place], time))
+    /// The entry at this place, and the time with which its file had those hashes. A kept file is right with any.
+    pub(super) fn verified_at(&self, place: usize) -> Option<(&Entry, Duration)> {
+        let (entry, time) = (&self.build.entries()[place], (*self.times.get(place)?)?);
+        (!self.kept.contains(&entry.path)).then_some((entry, time))
+    }
+}
+
+impl Intent {
+    /// The record may have come from anyone.
+    pub(super) fn listable(&self) -> impl Iterator<Item = &Planned> {
+        self.paths.iter().filter(|it| is_listable(&it.path))
     }
 }
 
 impl Commit {
+    fn start(&self) -> Option<&Held> {
+        if let Start::Held(held) = &self.from { Some(held) } else { None }
+    }
+
+    pub(super) fn starts_from(&self, release: PatchId) -> bool {
+        self.start().is_some_and(|it| it.version.release == release)
+    }
+
+    /// The builds of the releases that have been begun since the start, oldest first.
+    pub(super) fn begun(&self) -> impl Iterator<Item = &Build> {
+        self.unfinished.iter().chain([&self.to]).map(|it| &it.build)
+    }
+
     /// The builds whose files may have been here when it was announced, oldest first.
     pub(super) fn earlier(&self) -> impl Iterator<Item = &Build> {
         let from = match &self.from {
@@ -217,9 +253,11 @@ impl Commit {
 
     /// The same release with fewer parts, if this only adds to that. Those can be played meanwhile.
     pub(super) fn extended(&self) -> Option<&Held> {
-        let Start::Held(held) = &self.from else { return None };
-        let is_same = held.version.release == self.to.version.release;
-        (is_same && held.build != self.to.build && self.only_adds()).then_some(held)
+        self.start().filter(|it| {
+            self.starts_from(self.to.version.release)
+                && it.build != self.to.build
+                && self.only_adds()
+        })
     }
 
     /// The state before it was announced.

@@ -3,16 +3,17 @@
 //! Steps read only what no step of the same round writes, except in a file that is rewritten in
 //! place. So they may run in any order, and again after a crash.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::ops::Range;
 use std::path::PathBuf;
 
 use patchswarm_runtime::files::{self, FileContext};
-use patchswarm_trust::Digest;
+use patchswarm_trust::{Digest, Layout};
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
-use super::reading::{self, read_at};
+use super::reading::{self, read_at, zeroed};
 use crate::Error;
 use crate::format::{SegmentKey, segment};
 
@@ -111,6 +112,13 @@ impl Step {
         Ok(made.filter(is_right))
     }
 
+    /// Those that hold its segment.
+    pub(super) fn generations(&self, layout: &Layout) -> Range<u32> {
+        let (bytes, stride) =
+            (self.body.as_ref().map_or(0..0, |it| it.bytes.clone()), layout.stride());
+        (bytes.start / stride) as u32..bytes.end.div_ceil(stride) as u32
+    }
+
     fn read_bytes(&self) -> u64 {
         self.reads.iter().map(|span| u64::from(span.len)).sum()
     }
@@ -137,14 +145,6 @@ impl Step {
     }
 }
 
-/// What a read leaves unfilled must not hold an earlier step's bytes.
-pub(super) fn zeroed(buffer: &mut Vec<u8>, len: usize) -> &mut [u8] {
-    buffer.clear();
-    buffer.reserve_exact(len);
-    buffer.resize(len, 0);
-    buffer
-}
-
 impl Write {
     fn source(&self) -> Range<usize> {
         self.from as usize..self.from as usize + self.to.len as usize
@@ -161,7 +161,7 @@ impl<'a> Files<'a> {
         if *is_staged { self.disk.staged(path) } else { self.disk.listed(path) }
     }
 
-    /// A file that has gone since the survey reads as zeros, like a bad sector, and the step then fails its hash.
+    /// A file that has gone since the scan reads as zeros, like a bad sector, and the step then fails its hash.
     /// Returns false for a bad sector.
     pub(super) fn read(&mut self, span: Span, buffer: &mut [u8]) -> Result<bool, Error> {
         if self.reading.as_ref().is_none_or(|(open, _)| *open != span.file) {
@@ -187,8 +187,19 @@ impl<'a> Files<'a> {
         self.disk.write((file, path), offset, &made[write.source()])
     }
 
-    /// Writes these, and has the disk begin on them, so that the last sync finds little left to do.
-    pub(super) fn write_through(&mut self, writes: &[&Write], made: &[u8]) -> Result<(), Error> {
+    /// Runs a step, but for its writes to the files that are rewritten `in_place`. Says whether it came out right.
+    /// The disk begins on the writes at once, so that the last sync finds little left to do.
+    pub(super) fn apply(
+        &mut self,
+        step: &Step,
+        buffers: &mut Buffers,
+        in_place: &BTreeSet<u32>,
+    ) -> Result<bool, Error> {
+        let Some(made) = step.make(buffers, |span, bytes| self.read(span, bytes).map(drop))? else {
+            return Ok(false);
+        };
+        let writes =
+            Vec::from_iter(step.writes.iter().filter(|it| !in_place.contains(&it.to.file)));
         let end = |write: &Write| (write.to.file, write.to.offset + u64::from(write.to.len));
         for run in writes.chunk_by(|last, next| end(last) == (next.to.file, next.to.offset)) {
             run.iter().try_for_each(|write| self.write(write, made))?;
@@ -197,6 +208,6 @@ impl<'a> Files<'a> {
                 files::start_write_back(file, run[0].to.offset, len);
             }
         }
-        Ok(())
+        Ok(true)
     }
 }

@@ -8,21 +8,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use patchswarm_runtime::files::FileContext;
-use patchswarm_trust::Digest;
 
 use super::disk::Disk;
-use super::found::{self, Found, FoundFile};
+use super::found::{self, Found, FoundFile, Trusted};
 use super::mapping;
 use super::pace::{Pace, Phase};
 use super::reading::{self, is_present};
 use crate::Error;
 use crate::platform::{SOME_PROGRAM, Sight};
 
-/// For some paks, the hashes that a quick update does not check. It reads any that are
-/// [unread](found::UNREAD), or lie past the end.
-pub(super) type Trusted = BTreeMap<String, Vec<Digest>>;
-
-/// Returns false if a file is no longer what the survey found, and fails if one is in use. They
+/// Returns false if a file is no longer what the scan found, and fails if one is in use. They
 /// are taken together, since it is slow to look for a file's users, or to sync a folder.
 pub(super) fn take(
     disk: &Disk,
@@ -43,10 +38,7 @@ pub(super) fn take(
                 return Ok(false);
             }
         }
-        // Joining has left it twice the room that it needs.
-        let mut file = disk.unjudged(path);
-        file.shrink_to_fit();
-        unjudged.insert(file, (path, old));
+        unjudged.insert(disk.unjudged(path), (path, old));
     }
     let in_use = |path, user| Error::FileInUse { path: disk.listed(path), user };
     if let Some((file, user)) =

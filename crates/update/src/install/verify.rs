@@ -4,11 +4,15 @@ use std::path::Path;
 
 use serde::Serialize;
 
+use super::changes::Changes;
+use super::context::{Install, Wishes};
 use super::found::{Found, time_of};
-use super::obstacles::recall_modes;
+use super::linked::BehindLinks;
+use super::modes::recall_modes;
+use super::planner::Goal;
 use super::reading::metadata;
-use super::survey::Survey;
-use super::{Choice, Disk, Job, Pace, Profile, faults};
+use super::scan::Scan;
+use super::{Choice, Disk, Pace, Profile, faults, later_releases};
 use crate::{Error, Release};
 
 /// A path that an update would change.
@@ -41,64 +45,61 @@ pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
     let release = if release.is_sealed() { &choice.open(release.manifest())? } else { release };
     release.ensure_open()?;
     let release = &release.with_parts(&choice.numbers(Some(&disk), release, None)?);
-    let mut job = Job::new(&disk, release, &pace)?;
-    if job.record.state.version().is_none_or(|it| it.release != release.manifest().id()) {
+    let mut install = Install::open(&disk, &pace, release, &Wishes::default(), Goal::INSTALL)?;
+    if install.record.state.version().is_none_or(|it| it.release != release.manifest().id()) {
         let profile = Profile::read(&disk)?;
         profile.check_keys(release.manifest(), profile.memory(&disk)?.as_ref(), None)?;
     }
-    job.learn_of_later_releases()?;
+    later_releases::learn(&mut install)?;
     let _looking = disk.look_on(&pace);
-    let survey = job.survey().map_err(Error::told_as_in_use)?;
-    let (mut changes, has_modes) = (job.changes(&survey)?, recall_modes(&disk)?);
+    let scan = install.scan_for(install.build()).map_err(Error::told_as_in_use)?;
+    let (mut changes, has_modes) = (Changes::find(&install, &scan)?, recall_modes(&disk)?);
     changes.marked.retain(|_| has_modes);
-    let behind_links = job.behind_links(&changes, &survey)?.in_reach;
-    let problem = |path: &str| match (release.index().build.find(path), survey.installed.get(path))
-    {
+    let behind_links = BehindLinks::find(&install, &changes, &scan)?.in_reach;
+    let problem = |path: &str| match (release.index().build.find(path), scan.installed.get(path)) {
         (Some(_), None) => Some(Problem::Missing),
         (Some(_), Some(_)) => Some(Problem::Wrong),
         // It may hold saves, and then it stays.
         (None, Some(Found::Folder)) => None,
         (None, _) => Some(Problem::Dropped),
     };
-    let paths = changes.paths().chain(changes.marked.iter().map(|(path, _)| *path));
-    let mut faults: Vec<_> = (paths.chain(behind_links.iter().map(String::as_str)))
-        .filter_map(|path| Some(Fault { path: path.into(), problem: problem(path)? }))
-        .collect();
+    let mut faults: Vec<_> =
+        (changes.paths_and_modes().chain(behind_links.iter().map(String::as_str)))
+            .filter_map(|path| Some(Fault { path: path.into(), problem: problem(path)? }))
+            .collect();
     faults.sort_by(|a, b| a.path.cmp(&b.path));
     faults.dedup();
-    if let Err(error) = job.note_hidden(&faults, &survey) {
+    if let Err(error) = note_hidden(&install, &faults, &scan) {
         tracing::warn!(%error, "`installed` will not know what was found");
     }
     Ok(faults)
 }
 
-impl Job<'_> {
-    /// So that a launcher is no longer told to start the game. A path that only differs from another
-    /// release than the installed one is no damage.
-    fn note_hidden(&self, faults: &[Fault], survey: &Survey) -> Result<(), Error> {
-        let Some(held) = self.record.state.playable() else { return Ok(()) };
-        let (is_installed, mut hidden) =
-            (held.version.release == self.release.manifest().id(), Vec::new());
-        if is_installed && faults.is_empty() {
-            return faults::forget(self.disk);
-        }
-        for Fault { path, problem } in faults.iter().filter(|it| !held.kept.contains(&it.path)) {
-            // `installed` looks through a link, as the game does.
-            if is_installed && matches!(survey.installed.get(path), Some(Found::Link(_))) {
-                let link = metadata(&self.disk.listed(path))?;
-                hidden.extend(link.map(|it| (path.clone(), time_of(&it))));
-            }
-            let Some(file) = survey.file(path) else { continue };
-            let is_hidden = match held.verified(path) {
-                Some((entry, time)) => {
-                    file.time() == Some(time)
-                        && file.len == entry.size()
-                        && !survey.holds(entry, &held.build, self.disk, self.pace)?
-                }
-                None => is_installed && *problem == Problem::Dropped,
-            };
-            hidden.extend(is_hidden.then(|| (path.clone(), file.time())));
-        }
-        if hidden.is_empty() { Ok(()) } else { faults::keep(self.disk, &hidden) }
+/// So that a launcher is no longer told to start the game. A path that only differs from another
+/// release than the installed one is no damage.
+fn note_hidden(install: &Install, faults: &[Fault], scan: &Scan) -> Result<(), Error> {
+    let Some(held) = install.record.state.playable() else { return Ok(()) };
+    let (is_installed, mut hidden) = (held.version.release == install.id(), Vec::new());
+    if is_installed && faults.is_empty() {
+        return faults::forget(install.disk);
     }
+    let mut find = held.build.finder();
+    for Fault { path, problem } in faults.iter().filter(|it| !held.kept.contains(&it.path)) {
+        // `installed` looks through a link, as the game does.
+        if is_installed && matches!(scan.installed.get(path), Some(Found::Link(_))) {
+            let link = metadata(&install.disk.listed(path))?;
+            hidden.extend(link.map(|it| (path.clone(), time_of(&it))));
+        }
+        let Some(file) = scan.file(path) else { continue };
+        let is_hidden = match find(path).and_then(|place| held.verified_at(place)) {
+            Some((entry, time)) => {
+                file.time() == Some(time)
+                    && file.len == entry.size()
+                    && !scan.holds(entry, &held.build)?
+            }
+            None => is_installed && *problem == Problem::Dropped,
+        };
+        hidden.extend(is_hidden.then(|| (path.clone(), file.time())));
+    }
+    if hidden.is_empty() { Ok(()) } else { faults::keep(install.disk, &hidden) }
 }

@@ -1,4 +1,17 @@
 //! Making a release: the studio's side.
+//!
+//! Names, keys, links and the size of the index are checked before anything is hashed. Each file is searched for the
+//! text of a secret key. The build is hashed once more before it is signed, and refused if it has changed.
+//!
+//! # Bases
+//!
+//! - A release carries on up to 16 deltas. A player who is further behind fetches the changed chunks.
+//! - A new player fetches at most an eighth more than without a base. Past that, the least used objects are packed anew.
+//! - Withdrawing a base stops only its manifest. Its objects still serve the releases that are built on it.
+//! - The objects of earlier releases are found by `bases.txt` in the base's folder.
+//! - A base of another product only shares its objects. A release that is one file cannot be a base.
+//! - An encrypted release can be the base of another encrypted one, and unlocking the later shows both. For any
+//!   other release the base must have been unlocked.
 
 mod anchors;
 mod base;

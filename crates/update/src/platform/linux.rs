@@ -19,6 +19,10 @@ use super::{SOME_PROGRAM, Users, file_system_kind};
 /// NFS, CIFS and SMB2, which refuse a lease for reasons of their own.
 const NETWORK_FILE_SYSTEMS: [u64; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 
+/// ext4, XFS, Btrfs, F2FS and tmpfs. One that is stacked on another, as overlayfs and FUSE are, can grant a lease on
+/// a file that is mapped, or open under another spelling.
+const PLAIN_FILE_SYSTEMS: [u64; 5] = [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_2010, 0x0102_1994];
+
 /// A launcher's child shares our descriptors from its fork until its exec, which is sooner than this.
 pub(super) const EXEC_MAX: Duration = Duration::from_millis(100);
 
@@ -53,6 +57,10 @@ pub(crate) fn find_users(paths: &BTreeSet<PathBuf>) -> Result<Users, Error> {
         let Some((found, name)) = found.filter(|it| it.is_file()).zip(path.file_name()) else {
             continue;
         };
+        // The search below reads every descriptor and mapping of every process.
+        if is_surely_unused(path) {
+            continue;
+        }
         sought.entry(fold(name)).or_default().push(path);
         // With more names, the user may be running another copy of the game.
         alone.extend((found.nlink() == 1).then_some(path));
@@ -77,6 +85,12 @@ pub(crate) fn find_users(paths: &BTreeSet<PathBuf>) -> Result<Users, Error> {
     }
     users.extend(unseen.into_iter().map(|path| (path.clone(), SOME_PROGRAM.into())));
     Ok(users)
+}
+
+/// Whether the kernel grants a write lease, on a file system where that counts every user of the file.
+fn is_surely_unused(path: &Path) -> bool {
+    file_system_kind(path).is_ok_and(|kind| PLAIN_FILE_SYSTEMS.contains(&kind))
+        && files::open_plain(path, File::options().read(true)).and_then(|it| try_lease(&it)).is_ok()
 }
 
 /// Whether a program of another account could have this file open, unseen by [`find_users`].
@@ -173,6 +187,13 @@ mod tests {
         let _game = File::open(theirs).unwrap();
         // Another test's child may share the descriptor that wrote it, until its exec.
         assert!((0..100).any(|_| find_users(&[ours.clone()].into()).unwrap().is_empty()));
+    }
+
+    #[test]
+    fn a_running_program_is_found_though_it_has_only_mapped_its_file() {
+        let running = std::env::current_exe().unwrap();
+        assert!(!is_surely_unused(&running));
+        assert!(find_users(&[running.clone()].into()).unwrap()[&running].contains("(process "));
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! What an update does once the game is ready: it serves others, and follows its channel.
+//! How an update that lingers follows its channel, once the game is ready.
 //!
 //! The game may be running by then. So a later release is only fetched, until the owner says that it may be installed.
 
@@ -6,17 +6,16 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::{self as runtime, Code, Controls, Manifest};
+use patchswarm_runtime::{self as runtime, Controls, Manifest};
 use patchswarm_trust::Followed;
 
-use crate::install::{Disk, Download, POLL, Pace, cohort_of, memory_of};
+use super::Options;
+use super::releases::converge;
+use super::serving::Served;
+use crate::install::{POLL, Pace, cohort_of, memory_of};
 use crate::session::Session;
-use crate::swarm::Swarm;
 use crate::switching::watched;
-use crate::{Error, Options, Report, updater};
-
-/// A peer that has failed, as on a passing fault of the disk, is started again after each of these.
-const RESTART_PAUSES_S: [u64; 4] = [0, 1, 2, 4];
+use crate::{Error, Report, locking};
 
 /// Between tries at a fetch that nobody has asked for.
 const RETRY_PAUSE: Duration = Duration::from_secs(30);
@@ -24,67 +23,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(30);
 /// Between looks at what the install has heard of its own release, while another is fetched.
 const MEMORY_EVERY: Duration = Duration::from_secs(1);
 
-/// How the serving has ended that follows an update's success. With a manifest, the run goes on from that.
-pub(crate) type Served = Result<Option<Box<Manifest>>, Error>;
-
-/// The download is a file of its own, so the game can run meanwhile.
-pub(crate) fn serve(disk: &Disk, swarm: &mut Swarm, options: &Options, pace: &Pace) -> Served {
-    let session = swarm.session;
-    swarm.note_ready();
-    if options.linger.is_zero() {
-        return swarm.testify().map(|()| None);
-    }
-    let lasts = || !session.linger_left().is_zero() && !pace.controls.is_stopped();
-    let mut served = serve_once(disk, swarm, options, pace, &lasts);
-    for pause in RESTART_PAUSES_S.map(Duration::from_secs) {
-        if served.as_ref().is_err_and(|it| it.code() != Code::Withdrawn) {
-            let failed_at = Instant::now();
-            while lasts() && failed_at.elapsed() < pause {
-                thread::sleep(POLL);
-            }
-            served = if lasts() { serve_once(disk, swarm, options, pace, &lasts) } else { served };
-        }
-    }
-    let may_go_back = options.keep_current || session.is_in_the_background();
-    match served {
-        Err(error) if error.code() == Code::Withdrawn && may_go_back => Ok(Some(swarm.heard())),
-        served => served,
-    }
-}
-
-fn serve_once(
-    disk: &Disk,
-    swarm: &mut Swarm,
-    options: &Options,
-    pace: &Pace,
-    lasts: &dyn Fn() -> bool,
-) -> Served {
-    if !swarm.is_running() {
-        let heard = swarm.heard();
-        // Only a peer hears of the next release.
-        let listens = options.keep_current && heard.followed().is_some();
-        let leftover = Download::leftover(disk, &heard)?;
-        let Some(download) = leftover.or_else(|| listens.then(|| Download::empty(&heard))) else {
-            (pace.tell)(Report::NothingToShare);
-            return swarm.testify().map(|()| None);
-        };
-        swarm.serve(&download)?;
-    }
-    loop {
-        // Asked before a stop is, so that the objects stay for a launcher that restarts the update at the news.
-        let is_superseded = matches!(swarm.ensure_live(), Err(Error::Superseded(_)));
-        let heard = (is_superseded || pace.controls.is_told_to_install()).then(|| swarm.heard());
-        match heard.filter(|it| it.followed().is_some() && it.withdrawal().is_none()) {
-            Some(heard) if pace.withdrawn.get().is_none() => return Ok(Some(heard)),
-            _ if !swarm.is_running() => return swarm.step_aside().map(|()| None),
-            _ if !lasts() => return Ok(None),
-            _ => thread::sleep(POLL),
-        }
-    }
-}
-
 /// Goes on with the channel for as long as the update lingers. `first` has the release that was first made ready.
-pub(crate) fn follow(
+pub(super) fn follow(
     mut served: Served,
     first: Options,
     pace: &Pace,
@@ -107,7 +47,7 @@ pub(crate) fn follow(
         options = for_a_later_release(options, *heard, installs);
         session.set_in_the_background(!installs);
         served = match installs {
-            true => updater::converge(&mut options, pace, session)?,
+            true => converge(&mut options, pace, session)?,
             false => Ok(Some(fetch(&mut options, game.as_ref(), pace, session))),
         };
         game = installs.then(|| options.peer.manifest.clone()).or(game);
@@ -155,7 +95,7 @@ fn fetch(
     steer(Duration::ZERO);
     let quiet = Pace::new(own.clone(), pace.telling_only(is_news_in_the_background).tell);
     let work = || {
-        match updater::converge(options, &quiet, session).and_then(|served| served) {
+        match converge(options, &quiet, session).and_then(|served| served) {
             Ok(Some(heard)) => return heard,
             Ok(None) | Err(Error::Stopped) => {}
             Err(error) => tracing::warn!(%error, "the channel's new release is not fetched yet"),
@@ -173,7 +113,8 @@ fn fetch(
 fn is_news_in_the_background(report: &Report) -> bool {
     use runtime::Report::{Stalled, Unconfirmed, Withdrawn};
     match report {
-        Report::Phase { .. } | Report::Planned { .. } | Report::NothingToShare => false,
+        Report::Release { .. } | Report::Phase { .. } | Report::Planned { .. } => false,
+        Report::NothingToShare => false,
         Report::Peer(it) => !matches!(**it, Withdrawn { .. } | Unconfirmed { .. } | Stalled { .. }),
         _ => true,
     }
@@ -188,8 +129,8 @@ fn withdrawal_of(game: &Manifest, install: &Path, session: &Session) -> Option<S
 fn leave(game: Option<&Manifest>, options: &Options, pace: &Pace, session: &Session) {
     session.swarms.close();
     let cleared = match game {
-        _ if pace.controls.is_cancelled() => updater::cancel_run(&options.install, true),
-        Some(game) if !pace.controls.is_stopped() => updater::lock(&options.install)
+        _ if pace.controls.is_cancelled() => locking::cancel_run(&options.install, true),
+        Some(game) if !pace.controls.is_stopped() => locking::lock(&options.install)
             .and_then(|(_lock, disk)| crate::install::clear_away(&disk, Some(game)).map(drop)),
         _ => Ok(()),
     };

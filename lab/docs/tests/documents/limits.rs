@@ -1,22 +1,26 @@
-//! The specification's numbers are the code's, and it leaves out no limit.
+//! The specification's numbers are the code's, and it leaves out no limit of a format.
 //!
 //! A page cites a constant as `[48 KiB][BYTES_PER_PERIOD]`, and defines that label as a link to the
 //! constant's file. A label may start with a module's name, to tell two constants apart.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::path::PathBuf;
 
 use crate::constants::Constants;
 use crate::markdown::Page;
 use crate::{assert_none, files, root, short};
 
-/// Every constant here that has `MAX` in its name must be cited.
+/// The wire and the signed formats. Every constant here that has `MAX` in its name must be cited.
 const SPECIFIED: &[&str] = &[
-    "crates/protocol/src",
+    "crates/protocol/src/wire",
     "crates/trust/src",
     "crates/net/src/wire.rs",
     "crates/net/src/nat/signal.rs",
 ];
+
+/// Most limits here are our peer's own choice. One that is not cited must have a comment instead.
+const POLICIES: &str = "crates/protocol/src";
 
 struct Citation {
     page: String,
@@ -81,16 +85,40 @@ fn a_wrong_number_or_a_lost_constant_is_found() {
     assert_eq!(found, [false, true, true]);
 }
 
-#[test]
-fn every_limit_in_the_code_is_cited() {
+/// The constants under `path` that have `MAX` in their names, and that no page cites.
+fn uncited_limits(path: &str) -> Vec<(PathBuf, String)> {
     let cited: BTreeSet<_> = all_citations().into_iter().map(|it| (it.file, it.name)).collect();
-    let mut problems = Vec::new();
-    for file in SPECIFIED.iter().flat_map(|path| files(path, "rs")) {
-        for name in Constants::read(&file).0.into_keys().filter(|name| name.contains("MAX")) {
-            if !cited.contains(&(file.canonicalize().unwrap(), name.clone())) {
-                problems.push(format!("no page of docs/ cites {name} of {}", short(&file)));
-            }
-        }
-    }
-    assert_none(&problems);
+    let limits = files(path, "rs").into_iter().flat_map(|file| {
+        let names = Constants::read(&file).0.into_keys().filter(|name| name.contains("MAX"));
+        names.map(move |name| (file.canonicalize().unwrap(), name))
+    });
+    limits.filter(|limit| !cited.contains(limit)).collect()
+}
+
+#[test]
+fn every_limit_of_a_format_is_cited() {
+    let uncited = SPECIFIED.iter().flat_map(|path| uncited_limits(path));
+    let problem = |(file, name): (PathBuf, _)| format!("no page cites {name} of {}", short(&file));
+    assert_none(&uncited.map(problem).collect::<Vec<_>>());
+}
+
+/// Constants with no empty line between them may share a comment.
+fn has_comment(source: &str, name: &str) -> bool {
+    let declaration = format!("const {}:", name.split('.').next().unwrap());
+    let before = source.split(&declaration).next().unwrap();
+    before.rsplit("\n\n").next().unwrap().contains("///")
+}
+
+#[test]
+fn every_other_limit_of_the_protocol_is_cited_or_has_a_comment() {
+    let mut bare = uncited_limits(POLICIES);
+    bare.retain(|(file, name)| !has_comment(&fs::read_to_string(file).unwrap(), name));
+    let problem = |(file, name): &(PathBuf, _)| format!("{name} of {} needs a reason", short(file));
+    assert_none(&bare.iter().map(problem).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_limit_with_no_comment_is_found() {
+    let source = "/// Why.\nconst A: u8 = 1;\nconst B: (u8, u8) = (1, 2);\n\nconst C: u8 = 1;";
+    assert_eq!(["A", "B.1", "C"].map(|name| has_comment(source, name)), [true, true, false]);
 }

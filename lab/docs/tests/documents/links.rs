@@ -30,7 +30,7 @@ fn every_link_and_anchor_exists() {
 #[test]
 fn a_missing_file_anchor_or_label_is_found() {
     let source =
-        "[a](docs/protocol.md#the-problem) [b](docs/none.md) [c](README.md#none) [d][NONE]";
+        "[a](docs/spec/README.md#the-problem) [b](docs/none.md) [c](README.md#none) [d][NONE]";
     assert_eq!(
         broken_links(&Page::parse(&root().join("x.md"), source)),
         ["x.md: [b](docs/none.md)", "x.md: [c](README.md#none)", "x.md: [d](NONE)"]

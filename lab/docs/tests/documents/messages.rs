@@ -1,4 +1,4 @@
-//! docs/protocol/messages.md has every message, with the number, lane and fields that the code gives it.
+//! docs/spec/messages.md has every message, with the number, lane and fields that the code gives it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -9,9 +9,6 @@ use serde_reflection::{ContainerFormat, Format, Named, Registry, Tracer, Variant
 
 use crate::markdown::{Cell, Page};
 use crate::{assert_none, root};
-
-/// The rows of each message's table.
-const ROWS: [&str; 7] = ["number", "lane", "sender", "fields", "checks", "effect", "limit"];
 
 /// What serde says of every type on the wire, and one sample of each message.
 fn trace() -> (Registry, Vec<Message>) {
@@ -102,9 +99,9 @@ fn byte_count(format: &Format) -> Option<usize> {
 }
 
 /// The page may name a field that the code does not.
-fn is_same(written: &[&String], coded: &[String]) -> bool {
-    let fits = |(written, coded): (&&String, &String)| {
-        *written == coded || written.split_once(": ").is_some_and(|(_, format)| format == coded)
+fn is_same(written: &[String], coded: &[String]) -> bool {
+    let fits = |(written, coded): (&String, &String)| {
+        written == coded || written.split_once(": ").is_some_and(|(_, format)| format == coded)
     };
     written.len() == coded.len() && written.iter().zip(coded).all(fits)
 }
@@ -112,26 +109,28 @@ fn is_same(written: &[&String], coded: &[String]) -> bool {
 fn differences(page: &Page) -> Vec<String> {
     let (registry, samples) = trace();
     let ContainerFormat::Enum(variants) = &registry["Message"] else { unreachable!() };
-    let types = page.rows.iter().filter(|row| row.heading == "Encoding" && row.cells.len() == 3);
+    let (types, messages): (Vec<_>, Vec<_>) = (page.rows.iter())
+        .filter(|row| !row.cells[0].code.is_empty())
+        .partition(|row| row.heading == "Types");
     let types: BTreeMap<&String, &Cell> =
-        types.filter_map(|row| Some((row.cells[0].code.first()?, &row.cells[1]))).collect();
-    let mut tables = BTreeMap::<&str, Vec<_>>::new();
-    for row in page.rows.iter().filter(|row| row.heading != "Encoding") {
-        tables.entry(&row.heading).or_default().push((&row.cells[0].text, &row.cells[1]));
-    }
+        types.iter().map(|row| (&row.cells[0].text, &row.cells[1])).collect();
+    let mut rows: BTreeMap<&String, &[Cell]> =
+        messages.iter().map(|row| (&row.cells[0].text, &row.cells[1..])).collect();
 
     let (mut speller, mut problems) = (Speller { registry: &registry, used: [].into() }, vec![]);
     for ((number, Named { name, value }), sample) in variants.iter().zip(samples) {
-        let table = tables.remove(name.as_str()).unwrap_or_default();
-        if !table.iter().map(|row| row.0).eq(ROWS) {
-            problems.push(format!("message {name} needs a table with the rows {ROWS:?}"));
+        let Some([lane, fields, rules]) = rows.remove(&format!("{number} {name}")) else {
+            problems.push(format!("`{number} {name}` needs a row with its lane, fields and rules"));
             continue;
+        };
+        let coded_lane = format!("{:?}", sample.lane()).to_lowercase();
+        if lane.text != coded_lane {
+            problems.push(format!("message {name} has the lane {coded_lane}"));
         }
-        let lane = format!("{:?}", sample.lane()).to_lowercase();
-        if table[0].1.text != number.to_string() || !table[1].1.text.starts_with(&lane) {
-            problems.push(format!("message {name} has the number {number} and the lane {lane}"));
+        if rules.text.is_empty() {
+            problems.push(format!("message {name} needs its rules"));
         }
-        // A struct that the page does not define is spelled out in its message's table.
+        // A struct that the page does not define is spelled out in its message's row.
         let coded = match value {
             VariantFormat::NewType(inner) if matches!(&**inner, Format::TypeName(it) if !types.contains_key(it)) =>
             {
@@ -140,12 +139,11 @@ fn differences(page: &Page) -> Vec<String> {
             }
             _ => speller.variant(value),
         };
-        let written: Vec<_> = table[3].1.code.iter().filter(|it| it.contains(": ")).collect();
-        if !is_same(&written, &coded) {
+        if !is_same(&fields.code, &coded) {
             problems.push(format!("message {name} has the fields {coded:?}"));
         }
     }
-    problems.extend(tables.keys().map(|name| format!("the code has no message {name}")));
+    problems.extend(rows.keys().map(|name| format!("the code has no message {name}")));
 
     let mut checked = BTreeSet::new();
     while let Some(name) = speller.used.difference(&checked).next().cloned() {
@@ -160,7 +158,7 @@ fn differences(page: &Page) -> Vec<String> {
 }
 
 fn source() -> String {
-    std::fs::read_to_string(root().join("docs/protocol/messages.md")).unwrap()
+    std::fs::read_to_string(root().join("docs/spec/messages.md")).unwrap()
 }
 
 #[test]
@@ -171,12 +169,12 @@ fn every_message_is_as_specified() {
 #[test]
 fn a_wrong_number_lane_field_or_name_is_found() {
     for (right, wrong) in [
-        ("| number | 1 |", "| number | 99 |"),
-        ("| lane | evidence |", "| lane | control |"),
+        ("`1 Ticket`", "`99 Ticket`"),
+        ("| evidence |", "| control |"),
         ("`wall_ms: var64`", "`wall_ms: var32`"),
         ("`anchor: byte[16]`", "`anchor: byte[32]`"),
         ("`3 Banned`", "`5 Banned`"),
-        ("### `Cancel`", "### `Revoke`"),
+        ("`11 Cancel`", "`11 Revoke`"),
     ] {
         let page = Page::parse(root(), &source().replacen(right, wrong, 1));
         assert_ne!(differences(&page), differences(&Page::parse(root(), &source())), "{wrong}");

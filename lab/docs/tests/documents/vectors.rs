@@ -105,7 +105,7 @@ impl Launch {
                 frame(Message::Pages(vec![page.signed().clone()])),
             ),
             (
-                "A Stamp message for a nonce of 32 bytes of 2",
+                "A Stamp message for a challenge of 32 bytes of 2",
                 frame(Message::Stamp(Box::new(reply))),
             ),
         ]
@@ -124,14 +124,14 @@ fn parts() -> Vectors {
     let bytes = &frame(Message::Request(Request { generation: 300, blocks: 4, gaps: vec![] }));
     let piece = Piece { lane: Lane::Control, frame: 7, frame_len: 5, offset: 0, bytes };
     vec![
-        ("A part with all of control frame 7, which is a Request", Part::Piece(piece).to_vec()),
-        ("A part that acknowledges packets 7 to 9 and 0 to 4", acknowledgement()),
+        ("A frame with all of control message 7, which is a Request", Part::Piece(piece).to_vec()),
+        ("A frame that acknowledges packets 7 to 9 and 0 to 4", acknowledgement()),
     ]
 }
 
 #[test]
 fn the_vectors_are_the_codes() {
-    let (launch, path) = (Launch::new(), root().join("docs/protocol/vectors.txt"));
+    let (launch, path) = (Launch::new(), root().join("docs/spec/vectors.txt"));
     let vectors = [launch.blocks(), launch.checks(), parts()].concat().into_iter();
     let text = vectors.fold(PREAMBLE.to_owned(), |text, (name, bytes)| {
         format!("{text}\n{name}:\n{}\n", hex::encode(bytes))
@@ -143,7 +143,7 @@ fn the_vectors_are_the_codes() {
 }
 
 #[test]
-fn the_example_of_an_acknowledgement_is_a_real_part() {
-    let page = fs::read_to_string(root().join("docs/protocol/packets.md")).unwrap();
+fn the_example_of_an_acknowledgement_is_a_real_frame() {
+    let page = fs::read_to_string(root().join("docs/spec/transport.md")).unwrap();
     assert!(page.replace(' ', "").contains(&hex::encode(acknowledgement())));
 }

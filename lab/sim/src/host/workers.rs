@@ -1,5 +1,6 @@
 //! A process's worker threads: jobs queue by priority, take time, and end out of order.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -23,11 +24,15 @@ const BYTES_PER_NANOSECOND: u64 = 8;
 const STALL_ONE_IN: u32 = 200;
 const STALL_MAX: Nanos = 40 * MILLISECOND;
 
+thread_local! {
+    /// A job leaves nothing in it for the next, so all hosts can share it.
+    static SCRATCH: RefCell<Scratch> = RefCell::default();
+}
+
 pub(super) struct Workers {
     store: Store,
     file: Arc<File>,
     drive: Option<Arc<Drive>>,
-    scratch: Scratch,
     /// By priority, then in order of arrival.
     waiting: BTreeMap<(u8, u64), Box<Job>>,
     submitted: u64,
@@ -55,7 +60,6 @@ impl Workers {
             store,
             file,
             drive,
-            scratch: Scratch::default(),
             waiting: BTreeMap::new(),
             submitted: 0,
             idle: THREADS,
@@ -82,7 +86,7 @@ impl Workers {
             Stage::Run(job) => {
                 self.file.take_traffic();
                 let (outcome, signatures) =
-                    with_signatures(|| self.store.run(*job, &mut self.scratch));
+                    with_signatures(|| SCRATCH.with_borrow_mut(|it| self.store.run(*job, it)));
                 let bytes = self.file.take_traffic() as u64;
                 let work = signatures + bytes * self.byte_factor * cost::JOB_KILOBYTE / 1000;
                 processor.busy_workers += 1;
@@ -114,7 +118,9 @@ impl Workers {
     /// Those of these generations that do not match the manifest right now. The save has paid for reading them.
     pub(super) fn damaged(&mut self, generations: impl Iterator<Item = u32>) -> Vec<u32> {
         let is_damaged = |&generation: &u32| {
-            !self.store.is_intact(generation, &mut self.scratch).expect("memory does not fail")
+            !SCRATCH
+                .with_borrow_mut(|it| self.store.is_intact(generation, it))
+                .expect("memory does not fail")
         };
         let find = move || generations.filter(is_damaged).collect();
         match &self.drive {

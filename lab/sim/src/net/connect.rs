@@ -157,7 +157,7 @@ impl Net {
 
     /// Tells every neighbour that the process is stopping.
     pub(crate) fn reset_all(&mut self, now: Nanos) {
-        while let Some((&id, _)) = self.links.range(..).next() {
+        for id in Vec::from_iter(self.links.keys().copied()) {
             self.reset(id, now);
         }
     }

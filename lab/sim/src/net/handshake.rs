@@ -70,11 +70,14 @@ impl Net {
             while let (at, Some((step, _))) = (calls.deadline(), calls.take(calls.deadline())) {
                 self.agenda.add(nanos(at), Due::Probes(wire_len(step, relay.is_some())));
             }
-            return self.agenda.add(nanos(calls.deadline()), Due::DialFailure(peer));
+            return self.agenda.add(nanos(calls.deadline()), Due::DialFailure(Box::new(peer)));
         };
         self.set_home_of(host, relay);
-        let link =
-            Link { relayed: relay.is_some(), own, ..Link::new(State::Calling, peer, host, now) };
+        let link = Link {
+            relayed: relay.is_some(),
+            own: own.map(Box::new),
+            ..Link::new(State::Calling, peer, host, now)
+        };
         self.links.insert(id, link);
         let (caller, step) = (own.unwrap_or(self.identity), (Step::UnprovedCall, 0));
         let call =
@@ -157,7 +160,7 @@ impl Net {
         self.opening.answered_at.insert(self.map.address(from).ip(), time(now));
         let link = Link {
             remote: call.callers_link,
-            own: self.many_keys.is_some().then_some(call.callee),
+            own: self.many_keys.is_some().then(|| Box::new(call.callee)),
             relayed: call.relay.is_some(),
             ..Link::new(State::Answering, call.caller, from, now)
         };

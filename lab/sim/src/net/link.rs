@@ -30,7 +30,7 @@ pub(super) struct Link {
     pub(super) state: State,
     pub(super) peer: PeerId,
     /// The key at our end, if the process has many.
-    pub(super) own: Option<PeerId>,
+    pub(super) own: Option<Box<PeerId>>,
     pub(super) host: PeerIndex,
     /// The other end's number for this link, once the handshake has told us.
     pub(super) remote: LinkId,
@@ -46,7 +46,7 @@ pub(super) struct Link {
     /// Only on a path that is narrow, or that reorders.
     pub(super) learnt: Option<Box<Learnt>>,
     pub(super) outgoing: [Outgoing; 3],
-    pub(super) incoming: [Incoming; 3],
+    pub(super) incoming: Incoming,
     pub(super) window: Window,
     pub(super) in_flight: usize,
     /// Smoothed, and as the peer was last told it.

@@ -20,7 +20,7 @@ impl Net {
 
     /// The key at our end of a link.
     pub(crate) fn own_key(&self, link: LinkId) -> PeerId {
-        self.links.get(&link).and_then(|link| link.own).unwrap_or(self.identity)
+        self.links.get(&link).and_then(|link| link.own.as_deref().copied()).unwrap_or(self.identity)
     }
 
     /// The key at its other end.

@@ -129,7 +129,7 @@ impl Net {
                 self.meetings.calls.get_mut(&number)?.is_answered = true;
                 let (after, route) = self.outcome(from, home, way, now);
                 let held_up = self.pay_for_probes(from, way, Side::Caller, now);
-                self.agenda.add(now + after + held_up, Due::Met(number, route));
+                self.agenda.add(now + after + held_up, Due::Met(number, route.map(Box::new)));
             }
             Signal::Repair { links, may_scan } => self.take_repair(from, links, may_scan, now)?,
             Signal::Repaired { link, way } => {

@@ -1,5 +1,7 @@
 //! What travels between two hosts, and what it weighs.
 
+use std::cell::RefCell;
+
 use patchswarm_net::handshake::Step;
 use patchswarm_pacing::Cap;
 use patchswarm_protocol::LinkId;
@@ -34,6 +36,31 @@ pub(crate) struct Packet {
     pub(super) queued: Nanos,
     pub(crate) wire_len: usize,
     pub(super) body: Body,
+}
+
+/// Enough for one host's bursts.
+const SPARE_BOXES_MAX: usize = 64;
+
+thread_local! {
+    /// The boxes of the packets that were read last. The allocator's next would not be in the cache.
+    static SPARE_BOXES: RefCell<Packets> = const { RefCell::new(Vec::new()) };
+}
+
+impl Packet {
+    #[inline]
+    pub(super) fn boxed(self) -> Box<Self> {
+        let Some(mut spare) = SPARE_BOXES.with_borrow_mut(Vec::pop) else { return Box::new(self) };
+        *spare = self;
+        spare
+    }
+
+    #[inline]
+    pub(super) fn open(mut self: Box<Self>) -> Body {
+        let nothing = Body::OnLink(LinkId(0), Ack::default(), Signal::Empty);
+        let body = std::mem::replace(&mut self.body, nothing);
+        SPARE_BOXES.with_borrow_mut(|it| it.extend((it.len() < SPARE_BOXES_MAX).then_some(self)));
+        body
+    }
 }
 
 pub(super) enum Body {
@@ -95,7 +122,7 @@ pub(super) struct Ack {
 pub(super) struct Chunk {
     pub(super) lane: Lane,
     /// The stream that it is part of, and its place there.
-    pub(super) number: (u64, u64),
+    pub(super) number: (u32, u32),
     pub(super) len: usize,
     /// When it was last handed to the uplink.
     pub(super) sent: Nanos,

@@ -43,7 +43,7 @@ impl Bench {
                 let inputs = self.nets[host].inputs.drain(..);
                 self.inputs.extend(inputs.map(|input| (self.now, host, input)));
                 for packet in Vec::from_iter(self.nets[host].take_outbox()) {
-                    self.nets[packet.to].expect(packet);
+                    self.nets[packet.to].expect([(packet.arrives, packet)].into_iter());
                 }
             }
             let net = self.nets.iter_mut().min_by_key(|net| net.next_at()).unwrap();

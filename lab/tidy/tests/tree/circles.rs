@@ -8,9 +8,6 @@ use std::path::Path;
 use crate::ROOT;
 use crate::imports::{self, Use};
 
-/// Crates that still have circles. This list may only shrink.
-const TANGLED: &[&str] = &["crates/protocol"];
-
 /// A line for each use that is part of a circle.
 fn circles(root_file: &Path) -> Vec<String> {
     let mut uses = BTreeMap::<String, BTreeMap<String, Vec<String>>>::new();
@@ -45,9 +42,7 @@ fn no_modules_use_each_other_in_a_circle() {
             let roots = ["src/lib.rs", "src/main.rs"].map(|file| entry.path().join(file));
             let found: Vec<_> =
                 roots.iter().filter(|it| it.exists()).flat_map(|it| circles(it)).collect();
-            if !TANGLED.contains(&name.as_str()) {
-                faults.extend(found.iter().map(|line| format!("{name}: {line}")));
-            }
+            faults.extend(found.iter().map(|line| format!("{name}: {line}")));
         }
     }
     assert!(

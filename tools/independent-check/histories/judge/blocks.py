@@ -98,8 +98,10 @@ def leftovers(h, node, sent):
     """A leftover was received before its run began. If a kill came before the line that says so, an honest sender
     must have been asked for it, and have sent it, by then."""
     earlier, earlier_owed, got, owed, began = set(), Counter(), set(), Counter(), None
-    for line in (line for run in node.runs for line in run.recorded("up", "asked", "recv")):
-        if line["event"] == "up":
+    for line in (line for run in node.runs for line in run.recorded("up", "let_go", "asked", "recv")):
+        if line["event"] == "let_go":  # It may take that release up again.
+            earlier, is_first = earlier | got, False
+        elif line["event"] == "up":
             earlier, earlier_owed, got, owed = earlier | got, earlier_owed + owed, set(), Counter()
             is_first, began, key = began is None, line["t"], line["peer"]
         elif line["event"] == "asked":
@@ -110,7 +112,8 @@ def leftovers(h, node, sent):
                 got.add(name)
                 owed[request] = max(0, owed[request] - 1)
                 continue
-            came = name in earlier or not h.is_honest(line["from"]) or earlier_owed[request] > 0 and sent.get((key, name), inf) < began
+            was_sent = sent.get((key, name), inf) < began or h.owner.get(line["from"]) in h.launchers
+            came = name in earlier or not h.is_honest(line["from"]) or earlier_owed[request] > 0 and was_sent
             h.check("2e", came and not is_first, node, line["t"], "no earlier run had received a leftover")
             earlier_owed[request] -= name not in earlier and earlier_owed[request] > 0
             earlier.add(name)

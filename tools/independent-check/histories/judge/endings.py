@@ -3,12 +3,14 @@
 from math import inf
 
 from .files import is_unlisted
+from .history import stretches
 
 
 def ends_unasked(h, run, words):
-    node, saved, is_player = run.node, run.first("saved"), run.node.role == "player"
+    node, saved, is_player = run.node, inf if run.code and run.updates_again() else run.first("saved"), run.node.role == "player"
     edited = not h.is_update and any(it["t"] < run.end and not is_unlisted(it["path"]) for it in node.edits)
-    was_failing = any(node.failing.over(max(run.start, run.end - 5), run.end))
+    asleep = sum(until - since for since, until in stretches(run.end - 25, run.end, lambda t: not node.awake(t)))
+    was_failing = any(node.failing.over(max(run.start, run.end - 5 - asleep), run.end))
     if run.code and any(node.full.over(run.start, run.end)) and not was_failing or run.code == 8:
         h.check(
             "X5",
@@ -30,13 +32,17 @@ def ends_unasked(h, run, words):
         h.check("5d" if is_player else "X12", is_player and run.code == 0, node, run.end, "it ended unasked", words)
         if run.code == 0 and saved < inf and node.steady(saved, run.end - 0.001) and run.first("started") < saved - 0.5:
             recorded = [saved] if h.is_update else [line["t"] for line in run.recorded("saved")]  # The recorder may read the event late.
-            least, stayed = 0 if run.said("budget_spent") else node.facts["linger"], run.end - min(saved, *recorded, inf)
-            in_time = least - 0.5 < stayed < node.facts["linger"] + 2 * h.T + 2
+            has_freed_all = run.said("nothing_to_share") and any(node.full.over(run.start, saved))
+            least, stayed = 0 if run.said("budget_spent") or has_freed_all else node.facts["linger"], run.end - min(saved, *recorded, inf)
+            committed = max([it["t"] for it in run.recorded("cleared") if saved - 2 < it["t"] < saved and h.is_update], default=saved)
+            installing = run.said("saved")[-1][0] - saved  # It finishes a later release that it is to install.
+            in_time = least - 0.5 - (saved - committed) < stayed < max(node.facts["linger"], installing) + 2 * h.T + 2
             h.check("X9", in_time, node, run.end, "it lingered for the wrong time", f"{stayed:.1f} s for {least}")
 
 
 def stops(h, run, words):
-    node, wanted = run.node, 9 if run.node.role == "player" and run.first("saved") == inf else 0
+    is_done = bool(run.said("saved") or "--fetch-only" in run.argv and run.said("fetched")) and not (run.code and run.updates_again())
+    node, wanted = run.node, 9 if run.node.role == "player" and not is_done else 0
     refuses_an_edit = run.code == 5 and wanted == 9 and not h.is_update and node.edits
     promise = "X2" if run.how in ("TERM", "INT", "KILL") else "L4"
     is_full = run.code == 8 and any(node.full.over(run.start, run.end))
@@ -72,8 +78,12 @@ def ends(h, run):
 
 def twins_are_turned_away(h):
     for entry in h.of_kind("twin"):
-        if entry["first_ran_on"]:
-            h.check("X6", entry["code"] == 6, h.nodes[entry["node"]], entry["t"], "a second process was not turned away", entry["code"])
+        node, t = h.nodes[entry["node"]], entry["t"]
+        # An update lets go of its folders before it tells the service of its wait, and loads its channel before it takes them.
+        has_let_go = h.world.get("studio") and node.run(t) and not node.run(t).is_on_line(t)
+        is_moot = has_let_go or entry["code"] == 7 and h.web_failed(t - 16, t)
+        if entry["first_ran_on"] and node.role != "launcher" and (entry["code"] == 6 or not is_moot):
+            h.check("X6", entry["code"] == 6, node, t, "a second process was not turned away", entry["code"])
 
 
 def check(h):

@@ -44,7 +44,8 @@ def longest_wait(h, node, key, start, end):
 
     def waits(t):
         origins = h.origins_in_reach(node, t, by_tcp=True)
-        return node.works(t) and not node.has_proof(key, t) and any(it.has_proof(key, t) for it in origins)
+        has_a_peer = node.works(t) and (not h.world.get("channel") or node.run(t).is_on_line(t))
+        return has_a_peer and not node.has_proof(key, t) and any(it.has_proof(key, t) for it in origins)
 
     end = min([end] + [it for it in node.proved.get(key, ()) if it > start])
     return max(stretches(start, end, waits), key=lambda it: it[1] - it[0], default=(start, start))

@@ -122,6 +122,8 @@ def stays_shut_out(h, run):
     lapses = [(line["t"], key) for it in node.runs for line in it.recorded("reprieved") for key in line["culprits"]]
 
     def is_barred(key, t):
+        if t > h.amnesty_at and any(it < h.amnesty_over for it in node.shut.get(key, ())):
+            return False
         lapsed = max([at for at, it in lapses if at <= t and it == key], default=-inf)
         since_then = [it for it in node.shut.get(key, ()) if it > lapsed]
         return node.has_proof(key, t, 0.5) or node.still_knows(since_then, t, 0.5)
@@ -130,10 +132,10 @@ def stays_shut_out(h, run):
     for line in run.recorded("linked", "send", "asked") + taken:
         key, t = line.get("peer") or line.get("to") or line["from"], line.get("at", line["t"])
         if key in node.shut or key in run.verified:
-            barred = is_barred(key, t) or run.verified.get(key, inf) < t - 0.5 and len(run.recorded("up")) == 1
+            barred = is_barred(key, t) or run.verified.get(key, inf) < t - 0.5 and t < h.amnesty_at and len(run.recorded("up")) == 1
             h.check("4b", not barred, node, t, "it dealt with a peer that it had shut out" + after_a_cut(node, t), line["event"])
     for t, event in run.said("progress")[:1]:
-        known = [key for key in node.shut if is_barred(key, run.start)]
+        known = [key for key in node.shut if is_barred(key, run.start) and (t < h.amnesty_at or is_barred(key, t))]
         if not any(node.failing.over(run.start, t)):
             h.check(
                 "4b",

@@ -2,6 +2,10 @@
 
 from math import inf
 
+from .history import stretches
+
+ASKING_S = 3.5
+
 
 def differences(found, truth):
     """The paths at which an output is not the publisher's. That of a lone file is the empty path."""
@@ -97,9 +101,12 @@ def resumes(h, earlier, run):
     meddled = any(it["t"] < run.start + 2 for it in node.rots + node.edits)
     if meddled or any(earlier.start < lost < run.start for lost, _ in node.losses) or earlier.how == "cancel":
         return
-    undisturbed = node.steady(run.start, min(run.start + 2, run.end - 0.001)) and min(run.told, h.withdrawn_at) > run.start + 2
+    # An update first asks the origins whether it is up to date, and so waits for those that are out of its reach.
+    is_unanswered = h.is_update and any(stretches(run.start, run.start + 2, lambda t: not h.origins_in_reach(node, t)))
+    due = run.start + 2 + ASKING_S * is_unanswered
+    undisturbed = node.steady(run.start, min(due, run.end - 0.001)) and min(run.told, h.withdrawn_at) > due
     if earlier.first("saved") < inf and undisturbed:
-        h.check("X10", run.first("saved") < run.start + 2, node, run.start, "an output that was there was not saved at once")
+        h.check("X10", run.first("saved") < due, node, run.start, "an output that was there was not saved at once")
     was_cut = any(earlier.start < it < run.start for it in node.power_cuts)
     # A power cut may cost about a minute.
     before, after = [it for it in earlier.said("progress") if not was_cut or it[0] < earlier.end - 65][-1:], run.said("progress")[:1]

@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from math import inf
 
 from . import maths
+from .catalogue import Catalogue
 
 STEP = 0.05
 
@@ -20,8 +21,11 @@ class Steps:
         self.times.append(t)
         self.values.append(value)
 
+    def index(self, t):
+        return bisect_right(self.times, t) - 1
+
     def __call__(self, t):
-        return self.values[bisect_right(self.times, t) - 1]
+        return self.values[self.index(t)]
 
     def over(self, start, end):
         return self.values[bisect_right(self.times, start) - 1 : bisect_right(self.times, end)]
@@ -44,8 +48,8 @@ def stretches(start, end, holds):
 class Run:
     """One process. It is `told` to end at one time, and has gone at `end`. Its state folder had the `statements` at its start."""
 
-    def __init__(self, node, start, statements):
-        self.statements = statements
+    def __init__(self, node, start, argv, statements):
+        self.argv, self.statements = argv, statements
         self.node, self.start, self.told, self.how, self.end, self.code, self.stderr = node, start, inf, None, inf, None, ""
         self.events, self.orders, self.record, self.looks = [], [], [], []
         self.on_line, self.between_peers, self.verified = (start, inf), [], {}
@@ -61,6 +65,16 @@ class Run:
 
     def recorded(self, *names):
         return [line for line in self.record if line["event"] in names]
+
+    def is_first_progress(self):
+        return [event["event"] for _, event in self.said("started", "progress")[-2:]] == ["started", "progress"]
+
+    def updates_again(self):
+        """Whether it was to install a later release when it ended."""
+        saves = self.said("saved")
+        since = saves[-1][0] if saves else inf
+        is_told = any(it["t"] > since for it in self.ordered("install"))
+        return is_told or "--keep-current" in self.argv and any(t > since for t, _ in self.said("superseded", "withdrawn"))
 
     def awaits_key(self, t):
         """Whether it has all of a sealed release. How soon the key comes is judged by itself."""
@@ -117,7 +131,7 @@ class Node:
         if kind == "node":
             self.facts, self.role, self.place = entry, entry["role"], entry["place"]
         elif kind == "start":
-            self.runs.append(Run(self, t, entry.get("statements", [])))
+            self.runs.append(Run(self, t, entry["argv"], entry.get("statements", [])))
             for steps, value in (self.run, self.runs[-1]), (self.serving, True), (self.awake, True):
                 steps.set(t, value)
             for steps in self.refused, self.doubted, self.held:
@@ -131,9 +145,14 @@ class Node:
             self.follow_order(run, t, entry["order"] or {})
         elif kind == "event":
             run.events.append((t, entry["answer"]))
-            if (name := entry["answer"]["event"]) in ("refused", "doubted", "admitted", "started"):
+            name = entry["answer"]["event"]
+            # A further release is started on the same links, and by the same clock.
+            is_further = name == "started" and len(run.said("started")) > 1 and ("patch" in entry["answer"] or run.said("superseded"))
+            if name in ("refused", "doubted", "admitted", "started") and not is_further:
                 self.refused.set(t, name == "refused")
                 self.doubted.set(t, name == "doubted")
+            elif name == "progress" and self.role == "player" and run.said("superseded") and run.is_first_progress():
+                self.refused.set(t, entry["answer"]["refused"])  # Unless that release has a peer of its own.
         elif kind == "exit":
             run.end, run.code, run.stderr = t, entry["code"], entry["stderr"]
             self.run.set(t, None)
@@ -163,6 +182,15 @@ class Node:
             self.run.set(t, None)
 
 
+def without_quiet_peers(lines, starts):
+    """A server runs a further peer for a release that is withdrawn at its start. That trades nothing, but shares the record."""
+    ups = [(at, bisect_right(starts, json.loads(it)["t_us"] / 1e6)) for at, it in enumerate(lines) if '"event":"up"' in it and it[-1] == "}"]
+    further = [at for (_, earlier), (at, run) in zip(ups, ups[1:]) if earlier == run]
+    ends = [(at, end) for at in further for end, it in enumerate(lines[at : at + 4], at) if '"event":"withdrawn"' in it]
+    dropped = {line for at, end in ends for line in range(at, end + 1)}
+    return [it for at, it in enumerate(lines) if at not in dropped]
+
+
 def load(kept):
     entries = [json.loads(line) for line in open(kept / "history.jsonl")]
     return entries, {it.parent.name: it.read_text().split("\n") for it in kept.glob("records/*/record.jsonl")}
@@ -174,19 +202,32 @@ class History:
     def __init__(self, kept, entries, records, hashes):
         self.entries, self.hashes, self.breaches, self.tried, self.figures = entries, hashes, [], Counter(), {}
         self.read_entries()
-        if self.world.get("channel"):
-            return
-        self.manifest, self.patch = maths.Manifest((kept / "manifest").read_bytes()), (kept / "patch.bin").read_bytes()
         for name, lines in records.items():
             self.read_record(self.nodes[name], lines)
+        if self.world.get("channel"):
+            self.manifest = Catalogue(kept / "store")
+            self.patch = self.manifest.patch
+        else:
+            self.manifest, self.patch = maths.Manifest((kept / "manifest").read_bytes()), (kept / "patch.bin").read_bytes()
         for run in self.runs:
+            if self.world.get("channel"):
+                self.manifest.renumber(run.record)
             # An update has a peer only while it downloads or lingers, and any player closes its links shortly before it exits.
-            starts = run.first("started") if self.is_update and run.node.role == "player" else run.start
+            # A server that follows has none until it has a release.
+            starts = run.first("started") if self.is_update and run.node.role == "player" or self.world.get("channel") else run.start
             run.on_line = starts, run.record[-1]["t"] if run.record and run.how is None else inf
-            if self.is_update and run.node.role == "player":
+            if self.is_update and run.node.role == "player" or self.world.get("channel"):
                 # It may run one peer after another. Each writes a sample as it ends, so one that hangs still counts.
                 pairs = zip(run.record, run.record[1:])
                 run.between_peers = [(last["t"], it["t"]) for last, it in pairs if it["event"] == "up" and last["event"] == "sample"]
+            for line in run.recorded("withdrawn") if self.world.get("channel") else ():
+                # It falls quiet while all that it holds is withdrawn.
+                run.between_peers += [(line["t"], min([it["t"] for it in run.recorded("hold") if it["t"] > line["t"]], default=inf))]
+            for t, event in run.said("no_ticket"):
+                # It calls nobody until it has one.
+                linked = min([it["t"] for it in run.recorded("linked") if it["t"] > t], default=inf)
+                run.between_peers += [(t - 1, linked)] * event["uses_cdn"]
+                self.count("updates with no ticket", "from the CDN" if event["uses_cdn"] else "waiting")
 
     def check(self, promise, holds, node, t, label, detail=""):
         self.tried[promise] += 1
@@ -216,17 +257,26 @@ class History:
                 nodes[name] = nodes.get(name) or Node(name)
                 nodes[name].follow(entry)
         self.nodes = {name: node for name, node in nodes.items() if hasattr(node, "role")}
-        self.honest = [it for it in self.nodes.values() if it.role != "attacker"]
+        # A launcher on a library keeps no record, so it is judged apart.
+        self.launchers = [it for it in self.nodes.values() if it.role == "launcher"]
+        self.honest = [it for it in self.nodes.values() if it.role not in ("attacker", "launcher")]
         self.players = [it for it in self.honest if it.role == "player"]
         self.origins = [it for it in self.honest if it.role == "origin"]
         self.runs = [run for node in self.honest for run in node.runs]
         self.owner = {node.facts["key"]: node for node in self.nodes.values() if node.facts["key"]}
-        self.owner |= {event["peer"]: run.node for run in self.runs for _, event in run.said("started")}
-        self.machine = self.of_kind("machine")
-        self.withdrawn_at = min([it["sent"] for it in self.commands("withdraw")] + [self.phases["end"], self.entries[-1]["t"]])
+        for node in self.honest + self.launchers:
+            self.owner |= {event["peer"]: node for run in node.runs for _, event in run.said("started")}
+        self.machine, self.web = self.of_kind("machine"), dict(bucket=Steps(None), cdn=Steps(None))
+        for entry in self.of_kind("web"):
+            self.web[entry["subject"]].set(entry["t"], entry["trouble"])
+        self.amnesty_at, self.amnesty_over = (min([it["t"] for it in self.of_kind(kind)], default=inf) for kind in ("revoking", "revoked"))
+        # A live game goes on after a withdrawal, but a new key for an origin begins another swarm, and voids every expulsion.
+        stops = [self.amnesty_at] if self.world.get("channel") else [it["sent"] for it in self.commands("withdraw")]
+        self.withdrawn_at = min(stops + [self.phases["end"], self.entries[-1]["t"]])
 
     def read_record(self, node, lines):
         starts, links, torn = [run.start - 0.2 for run in node.runs], set(), False
+        lines = without_quiet_peers(lines, starts) if self.world.get("channel") and node.role != "player" else lines
         for text in filter(None, lines):
             try:
                 line = json.loads(text)
@@ -247,6 +297,9 @@ class History:
             torn = False
             run.record.append(line)
 
+    def web_failed(self, start, end):
+        return any(self.web["bucket"].over(start, end)) or "down" in self.web["cdn"].over(start, end)
+
     def is_honest(self, key):
         return key in self.owner and self.owner[key].role != "attacker"
 
@@ -259,7 +312,8 @@ class History:
 
     def origins_in_reach(self, node, t, by_tcp=False):
         """The working origins that the manifest lists and the network lets it reach."""
-        return [it for it in self.origins if not it.facts["added"] and it.works(t) and self.together(node, it, t, by_tcp)]
+        found = [it for it in self.origins if not it.facts["added"] and it.works(t) and self.together(node, it, t, by_tcp)]
+        return [it for it in found if not self.world.get("channel") or it.run(t).is_on_line(t)]
 
     def neighbourhood(self, node, t, present):
         """The honest peers that it reaches over links that are open at both ends."""

@@ -3,6 +3,8 @@
 from collections import Counter
 from math import inf
 
+from .history import Steps
+
 FIELDS = dict(
     started="peer role listen",
     stalled="reason message",
@@ -26,7 +28,7 @@ FIELDS = dict(
 )
 UPDATE_FIELDS = FIELDS | dict(set_aside="path to", saved="version swarm_bytes mirror_bytes")
 MIXING_S = 1.5  # Blocks that are being mixed when an order comes still go.
-MEMORY_MIB = 512  # docs/capacity.md
+MEMORY_MIB = 512  # journal/sizing-a-launch.md
 
 
 def events(h, run):
@@ -44,7 +46,8 @@ def events(h, run):
             event,
         )
         h.check("6b", event["unchecked_bytes"] <= cap, node, t, "too much is unchecked")
-        if node.steady(last - 0.1, t):
+        has_no_release = node.role != "player" and h.amnesty_at < t and last < h.amnesty_over
+        if node.steady(last - 0.1, t) and not has_no_release:
             h.check("E2", t - last < 3, node, t, "no `progress` for over 3 s", f"{t - last:.1f} s")
         last = t
 
@@ -60,7 +63,11 @@ def answers(h, run):
 
 
 def trades_only_when_allowed(h, run):
-    node, spent, refused_at = run.node, run.first("budget_spent"), inf
+    node, refused_at = run.node, inf
+    leads = Steps(None)
+    for line in (it for it in run.recorded("hold") if it["leads"]):
+        leads.set(line["t"], line["release"])
+    spent = {leads(t): t for t, _ in reversed(run.said("budget_spent"))}  # Each release has a budget of its own.
     for line in run.recorded("send", "asked", "refused", "admitted", "up"):
         t, span = line["t"], (line["t"] - MIXING_S, line["t"])
         if line["event"] not in ("send", "asked"):
@@ -73,7 +80,7 @@ def trades_only_when_allowed(h, run):
             h.check("5e", t < refused_at + MIXING_S, node, t, "it served while refused")
             h.check("L3", any(node.serving.over(*span)), node, t, "it served while told not to")
             if "upload_budget" in node.facts:
-                h.check("L8", t < spent + MIXING_S, node, t, "it served after its budget was spent")
+                h.check("L8", t < spent.get(leads(t), inf) + MIXING_S, node, t, "it served after its budget was spent")
 
 
 def budget(h, node):
@@ -83,7 +90,8 @@ def budget(h, node):
             h.check("L8", run.first("budget_spent") < over[0] + 2, node, over[0], "it overspent its budget without a word")
     for earlier, run in zip(node.runs, node.runs[1:]):
         kept = not node.losses and not node.power_cuts and not any(node.full.over(0, run.start) + node.failing.over(0, run.end))
-        if earlier.first("budget_spent") < earlier.end - 6 and kept:
+        is_same = len({it["release"] for it in earlier.recorded("hold") + run.recorded("hold")}) < 2
+        if earlier.first("budget_spent") < earlier.end - 6 and kept and is_same:
             h.check("L8", not run.recorded("send"), node, run.start, "a restart forgot that its budget was spent")
 
 
@@ -108,6 +116,6 @@ def check(h):
         budget(h, node)
     most = h.figures["most memory, MiB"] = Counter()
     for name, size in (it for entry in h.machine for it in entry["memory"].items()):
-        if (role := h.nodes[name].role) != "attacker":
+        if (role := h.nodes[name].role) not in ("attacker", "launcher"):
             most[role] = max(most[role], size >> 20)
     h.check("6b", max(most.values()) < MEMORY_MIB, None, h.zero, "memory is beyond the sum of its limits")

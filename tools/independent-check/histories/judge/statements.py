@@ -27,9 +27,16 @@ def spreads(h, verb, word, promise, end):
     for node in h.honest if verb != "withdraw" else ():
         heard[node] += killed_as_it_was_told(h, node, "amendment" if verb == "amend" else "unlock_key")
 
+    # An update that has heard of it before its peer began does not report it, but calls the added origin.
+    added = {key for key, it in h.owner.items() if it.facts.get("added")}
+    for run in (it for node in h.players for it in node.runs if verb == "amend" and h.is_update and it.first("saved") < it.first("started")):
+        heard[run.node] += [it["t"] for it in run.recorded("linked") if it["peer"] in added]
+
     def has(node, t):
         was_given = node.facts.get("added") and verb != "withdraw" or node.facts.get("has_key") and verb == "unlock"
-        return was_given or node.still_knows(heard[node], t)
+        # An install has the ledger too, and so keeps it when the state folder is wiped.
+        is_installed = h.is_update and node.role == "player" and all(kept == -inf for _, kept in node.losses)
+        return was_given or node.still_knows(heard[node], t) or is_installed and any(it <= t for it in heard[node])
 
     for run in h.runs:
 

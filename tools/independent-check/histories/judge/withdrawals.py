@@ -74,11 +74,16 @@ class Word:
         self.uploaded = min([it["t"] for it in h.of_kind("uploaded")], default=inf)
         self.confirmed = min([it["t"] for it in h.commands("withdraw") if it["code"] == 0], default=inf)
 
+    def is_in_reach(self, origin: Node, node: Node, t: float) -> bool:
+        is_running = origin.awake(t) and any(it.start <= t <= it.end for it in origin.runs)
+        return is_running and (origin.place in self.side(t)) == (node.place in self.side(t))
+
+    def may_be_asked(self, node: Node, t: float) -> bool:
+        return any(self.is_in_reach(it, node, t) for it in self.h.origins)
+
     def may_say_yes(self, node: Node, t: float) -> bool:
         def may(origin: Node) -> bool:
-            is_running = origin.awake(t) and any(it.start <= t <= it.end for it in origin.runs)
-            is_in_reach = (origin.place in self.side(t)) == (node.place in self.side(t))
-            return is_running and is_in_reach and not origin.still_knows(self.heard[origin], t, STEP)
+            return self.is_in_reach(origin, node, t) and not origin.still_knows(self.heard[origin], t, STEP)
 
         return has_confirming_mirror(self.h, node) and t < self.uploaded or any(map(may, self.h.origins))
 

@@ -11,6 +11,7 @@ from .shell import aside
 
 INJECTORS = ["corrupt", "corrupt", "wrong-coefficients", "stale-key", "on-off", "rejoin", "bury"]
 SABOTEURS = ["frame", "tag-pollution", "flood", "withhold", "time-lie", "useless", "eclipse", "nag", "squat", "tease", "stonewall"]
+RUSH_S = 10
 
 
 async def add_origin(launch, place, manifest=None):
@@ -31,8 +32,7 @@ def start_time_server(origin) -> str:
 async def start_source(peer, manifest=None):
     launch, role = peer.launch, peer.role
     await aside(launch.patch.copy_to, peer.output)
-    argv = [launch.program, "origin" if role == "origin" else "seed", *peer.subject(manifest)]
-    argv += ["--key", launch.patch.keys / f"{peer.name}.key"] * (role == "origin")
+    argv = [launch.program, *peer.source_argv(manifest)]
     argv += ["--time-server", start_time_server(peer)] if role == "origin" else []
     await peer.enrol(argv, added=bool(manifest))
     launch.spawn(peer.supervise())
@@ -49,10 +49,10 @@ def furnish(peer, rng):
     return dict(has_old=has_old, own={name: digest(data) for name, data in own.items()})
 
 
-async def add_player(launch, place, rng, linger=None, only_mirror=None):
+async def add_player(launch, place, rng, linger=None, only_mirror=None, is_rusher=False):
     peer = await launch.peer("player", place, can_lose_power=rng.random() < launch.size.share_on_ext4)
     facts = await aside(furnish, peer, rng) if peer.is_update else {}
-    contacts = [it for it in launch.seeders if rng.random() < 0.4 or only_mirror]
+    contacts = [it for it in launch.seeders if rng.random() < 0.4 or only_mirror or is_rusher]
     facts |= dict(linger=linger or rng.choice(launch.size.lingers), contacts=[it.name for it in contacts])
     argv = [launch.program, *(("update", *peer.subject(), "--install") if peer.is_update else ("get", peer.manifest, "--output"))]
     argv += [peer.output, "--linger", f"{facts['linger']}s", *(word for it in contacts for word in it.contact)]
@@ -66,7 +66,7 @@ async def add_player(launch, place, rng, linger=None, only_mirror=None):
         argv += ["--mirror", f"http://{CORE}:8000/{only_mirror}/patch"]
         if launch.patch.unlocking:  # Its mirror gives no statement, and so no key.
             facts["has_key"] = bool(shutil.copy(launch.patch.unlocking, f"{peer.manifest}.statement"))
-    elif rng.random() < 0.12:
+    elif rng.random() < 0.12 and (launch.work / "mirror").exists():
         facts["mirror"] = True
         argv += ["--mirror", f"http://{CORE}:8000/lying/patch", "--mirror", f"http://{CORE}:8000/true/patch"]
     await peer.enrol(argv, **facts)
@@ -83,6 +83,15 @@ async def players_at(launch, place):
         await peer.supervise()
         await peer.retire()
         await asyncio.sleep(rng.uniform(0, 2))
+
+
+async def rushers_at(launch, place):
+    rng = launch.stream("rushers", place.name)
+    while launch.is_arriving:
+        peer = await add_player(launch, place, rng, linger=2, is_rusher=True)
+        await asyncio.sleep(-time.monotonic() % RUSH_S)
+        await peer.supervise()
+        await peer.retire()
 
 
 async def attackers_at(launch, place, kinds):

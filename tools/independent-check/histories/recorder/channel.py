@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+import time
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -19,6 +20,7 @@ from .shell import aside
 URL = f"http://{CORE}:8000/true/patch/live.channel"
 SETTINGS = "saves/slot.sav"  # Every player has edited it.
 BAD_RELEASE = 4
+CATCH_UP_S = 25
 
 
 class Releases(Patch):
@@ -49,20 +51,24 @@ class Releases(Patch):
         )
         made, manifest = json.loads(said), self.www / f"{build.name}/release.manifest"
         await aside(lambda: shutil.copytree(public / "objects", self.www / "objects", dirs_exist_ok=True))
+        await aside(shutil.copytree, public, launch.out / "store" / build.name)
         shutil.copytree(public, manifest.parent, ignore=shutil.ignore_patterns("objects"))
         (manifest.parent / "objects").symlink_to("../objects")  # For the origins. No mirror is listed, so most players need the swarm.
         (launch.work / f"{build.name}.bin").write_bytes(Manifest(manifest.read_bytes()).joined(self.www))
         self.publisher, self.manifests[made["patch"]] = made["publisher"], manifest
-        launch.note("release", answer=made, truth=await aside(tree, build), manifest=manifest.read_bytes().hex())
+        launch.note("release", answer=made, truth=await aside(tree, build))
 
     async def hotfix(self, number: int, rng: Random) -> None:
-        """It changes a script, shifts the rest of a pak, adds a file, and drops the one that the last hotfix added."""
+        self.alter(number, rng)
+        await self.release(number, "--drop", "more/fix-*.pak", "--base", self.out(number - 1) / "public", "--keys", self.keys)
+
+    def alter(self, number: int, rng: Random) -> None:
+        """A hotfix changes a script, shifts the rest of a pak, adds a file, and drops the one that the last hotfix added."""
         name = f"data/{rng.randrange(12)}.pak"
         at = rng.randrange(len(self.new[name]))
         self.new[name] = self.new[name][:at] + rng.randbytes(rng.randrange(1, 50_000)) + self.new[name][at:]
         self.new.update({"run.sh": b"fix %d" % number, f"more/fix-{number}.pak": rng.randbytes(250_000)})
         self.new.pop(f"more/fix-{number - 1}.pak", None)
-        await self.release(number, "--drop", "more/fix-*.pak", "--base", self.out(number - 1) / "public", "--keys", self.keys)
 
     async def sign(self, verb: str, number: int, *options: object) -> int:
         manifest = self.www / f"v{number}/release.manifest"
@@ -111,7 +117,8 @@ class Follower(Peer):
 
 
 class LiveGame(Launch):
-    patch_type, peer_type = Releases, Follower
+    patch_type: type[Patch] = Releases
+    peer_type: type[Peer] = Follower
 
     async def publish_more(self, rng: Random) -> None:
         rng = self.stream("hotfixes")
@@ -129,7 +136,8 @@ class LiveGame(Launch):
         return [monitor.measure(self)]
 
     async def finish(self) -> None:
-        """The game stays live."""
+        """The game stays live, and its servers get time to catch up."""
+        await asyncio.sleep(max(0, self.calm_since + CATCH_UP_S - time.monotonic()))
 
     async def verify_proofs(self) -> None:
         """Only the judge does so, since it can try each release's manifest."""

@@ -70,10 +70,10 @@ class Memory:
 
     can_lose_power = False
 
-    def __init__(self, root):
-        self.root = root
+    def __init__(self, root, scale=1):
+        self.root, self.size = root, SIZE * scale
         root.mkdir()
-        sh(f"mount -t tmpfs -o size={SIZE} tmpfs {root}")
+        sh(f"mount -t tmpfs -o size={self.size} tmpfs {root}")
 
     def fill(self):
         room = os.statvfs(self.root)
@@ -81,7 +81,7 @@ class Memory:
             sh(f"mount -o remount,size={(room.f_blocks - room.f_bavail) * room.f_frsize} {self.root} 2>/dev/null || true")
 
     def make_room(self):
-        sh(f"mount -o remount,size={SIZE} {self.root}")
+        sh(f"mount -o remount,size={self.size} {self.root}")
 
     def sync(self):
         pass
@@ -95,10 +95,10 @@ class Ext4:
 
     can_lose_power = True
 
-    def __init__(self, root):
+    def __init__(self, root, scale=1):
         self.root, self.image = root, root.with_name(root.name + ".img")
         root.mkdir()
-        sh(f"truncate -s {SIZE} {self.image}; mkfs.ext4 -q -m0 -b4096 -N8192 {self.image}")
+        sh(f"truncate -s {SIZE * scale} {self.image}; mkfs.ext4 -q -m0 -b4096 -N8192 {self.image}")
         self.mount()
 
     def mount(self):

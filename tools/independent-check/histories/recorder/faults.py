@@ -162,6 +162,7 @@ async def twin(peer, rng, span):
         argv = [
             str(it).replace(f":{PORT}", ":7401").replace(f":{HTTP_PORT}", ":7481").replace("record.jsonl", "twin.jsonl") for it in peer.argv
         ]
+        argv += ["--api", f"{peer.place.ip}:7444"] * ("--tls-cert" in argv)
         first = peer.process
         # Its input stays open, since the end of that would stop it while it fetches a channel.
         second = await asyncio.create_subprocess_exec(*peer.place.inside(argv), stdin=PIPE, stdout=DEVNULL, stderr=DEVNULL)
@@ -255,7 +256,8 @@ async def inflict(launch, name, rng):
             origin.busy = True
         return await asyncio.gather(*(strike(it, fault, random.Random(0), span) for it in struck))
     fault = next(it for it in ONE_PEER if it.__name__ == name)
-    role = "player" if fault in (order, no_udp, edit) else rng.choices(["player", "seeder", "origin"], [6, 1.5, 2.5])[0]
+    shares = 6, 1.5 + launch.size.rushers / 2, launch.origins_share
+    role = "player" if fault in (order, no_udp, edit) else rng.choices(["player", "seeder", "origin"], shares)[0]
     victims = [it for it in launch.peers if it.role == role and it.alive and not it.busy and not it.done]
     victims = [it for it in victims if (fault is not power or it.disk.can_lose_power) and (fault is not edit or it.is_update or it.saved)]
     if victims:

@@ -7,7 +7,7 @@ import random
 import sys
 import time
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
 
@@ -26,21 +26,26 @@ NATS = [None, None, None, "cone", "cone", "symmetric"]
 class Size:
     players: int
     interval_s: float
-    shrink: int
+    scale: float  # Of the patch.
     arrival_s: float
     lingers: list
     share_on_ext4: float
     injectors: int
     wave_s: float = 0  # If set, attackers turn together, this often.
+    rushers: int = 0  # Players on wide lines, who come together every few seconds.
 
 
-SMALL = Size(players=24, interval_s=2.0, shrink=1, arrival_s=12, lingers=[0, 0, 2, 5, 10, 20], share_on_ext4=0.6, injectors=3)
+SMALL = Size(players=24, interval_s=2.0, scale=1, arrival_s=12, lingers=[0, 0, 2, 5, 10, 20], share_on_ext4=0.6, injectors=3)
 # More than an origin keeps links to, so that some players get their stamps and keys through others.
-CROWD = Size(players=320, interval_s=5.0, shrink=8, arrival_s=50, lingers=[60, 70, 80], share_on_ext4=0.05, injectors=10, wave_s=30)
+CROWD = Size(players=320, interval_s=5.0, scale=1 / 8, arrival_s=50, lingers=[60, 70, 80], share_on_ext4=0.05, injectors=10, wave_s=30)
+# A seeder starts further packet loops, its shards, only once one is busy. Rushes on wide lines see to that after each start.
+WIDE = replace(SMALL, players=14, scale=4, rushers=4)
+WIDE_MBIT = 5000
 
 
 class Launch:
     patch_type, peer_type = Patch, Peer
+    origins_share = 2.5  # Of the faults, where players have 6.
 
     def __init__(self, programs, seed, out, work, seconds, size, only_faults, chosen_extras):
         self.program, self.seed, self.out, self.work, self.seconds, self.size = programs / "patchswarm", seed, out, work, seconds, size
@@ -49,7 +54,7 @@ class Launch:
         self.history, self.chance, self.world = open(out / "history.jsonl", "w"), self.stream("chance"), self.stream("world")
         self.peers, self.seeders, self.places, self.tasks, self.proofs, self.counts = [], [], [], set(), {}, Counter()
         self.is_arriving, self.is_cut, self.failure, self.commands_run = True, False, None, Counter()
-        self.patch = self.patch_type(self, size.interval_s, size.shrink)
+        self.patch = self.patch_type(self, size.interval_s, size.scale)
 
     def stream(self, *name):
         return random.Random(repr((self.seed, name)))
@@ -81,7 +86,8 @@ class Launch:
     async def peer(self, role, place, can_lose_power=False):
         name = f"{role}-{self.counts[role]}"
         self.counts[role] += 1
-        return self.peer_type(self, name, role, place, await aside(Ext4 if can_lose_power else Memory, self.work / name))
+        disk = Ext4 if can_lose_power else Memory
+        return self.peer_type(self, name, role, place, await aside(disk, self.work / name, max(1, self.size.scale)))
 
     async def cut(self, side, one_way=False):
         """The history has it begin no later, and end no sooner, than it does. A `sure_cut` errs the other way."""
@@ -114,9 +120,13 @@ class Launch:
     async def begin(self, rng):
         """Starts everyone. Returns the tasks that bring players and attackers."""
         network.make_router()
-        uplink = rng.choice([6, 12, 20]) * (self.size.shrink // 2 or 1)
-        origins, seeders = ([self.place(uplink, 40) for _ in range(rng.choice([2, 3]))] for _ in range(2))
-        homes = [self.place(*rng.choice(HOME_LINES), rng.choice(NATS)) for _ in range(self.size.players)]
+        uplink, wider = rng.choice([6, 12, 20]) * (4 if self.size.scale != 1 else 1), max(1, self.size.scale)
+        origins = [self.place(uplink, 40 * wider) for _ in range(rng.choice([2, 3]))]
+        seeders = [self.place(uplink, 40) for _ in range(rng.choice([2, 3]) * (not self.size.rushers))]
+        seeders += [self.place(WIDE_MBIT, WIDE_MBIT) for _ in range(2 * bool(self.size.rushers))]
+        for place in seeders * bool(self.size.rushers):
+            place.make_packets_costly()
+        homes = [self.place(*(wider * it for it in rng.choice(HOME_LINES)), rng.choice(NATS)) for _ in range(self.size.players)]
         for home in homes[::4]:
             home.filter("slight_loss", True)
         lairs, self.spare = [self.place(6, 20) for _ in range(self.size.injectors + 2)], self.place(uplink, 40)
@@ -132,11 +142,15 @@ class Launch:
         victims = (",".join(it.ip for it in places) for places in (origins + seeders, homes))
         if self.has_stranger:
             await self.script("stranger.py", self.seed, *victims, place=lairs[-1])
-        crowd = [cast.players_at(self, place) for place in homes]
+        crowd = list(map(self.household, homes))
+        crowd += [cast.rushers_at(self, self.place(50, WIDE_MBIT)) for _ in range(self.size.rushers)]
         crowd += [
             cast.attackers_at(self, place, kinds) for place, kinds in zip(lairs, [cast.SABOTEURS] + [cast.INJECTORS] * self.size.injectors)
         ]
         return list(map(self.spawn, crowd))
+
+    def household(self, place):
+        return cast.players_at(self, place)
 
     def publish_more(self, rng):
         amend_at = time.monotonic() + rng.uniform(0.3, 0.7) * self.seconds
@@ -170,14 +184,14 @@ class Launch:
             name = rng.choices(list(self.faults), self.faults.values())[0]
             jobs.append(self.spawn(faults.inflict(self, name, random.Random(rng.random()))))
             await self.until(lambda: False, rng.expovariate(1 / 0.6))
-        await self.until(lambda: time.monotonic() > end and all(it.done() for it in jobs), self.seconds + 60)
+        await self.until(lambda: time.monotonic() > end and all(it.done() for it in jobs), self.seconds + 300)
 
     async def run(self):
         crowd = await self.begin(self.world)
         watchers = list(map(self.spawn, self.watchers()))
         self.note("phase", phase="faults")
         await self.inflict_faults(self.world)
-        self.is_arriving = False
+        self.is_arriving, self.calm_since = False, time.monotonic()
         self.note("phase", phase="calm")
         await self.until(lambda: all(it.done() for it in crowd), SETTLE_S + max(self.size.lingers))
         await self.finish()

@@ -36,7 +36,7 @@ async def read_copies(launch):
 
 
 async def measure(launch):
-    """Once a second: how busy our cores are, how late this process is, and each peer's memory and traffic."""
+    """Once a second: how busy our cores are, how late this process is, and each peer's memory, shards and traffic."""
     cores, last = {f"cpu{it}" for it in os.sched_getaffinity(0)}, (0, 0)
     while True:
         lag = 0
@@ -47,10 +47,13 @@ async def measure(launch):
         rows = [list(map(int, line.split()[1:9])) for line in open("/proc/stat") if line.split()[0] in cores]
         total, idle = sum(map(sum, rows)), sum(row[3] + row[4] for row in rows)
         sent = {line.split(":")[0].strip(): int(line.split(":")[1].split()[0]) for line in open("/proc/net/dev") if ":" in line}
-        memory = {}
+        memory, shards = {}, {}
         for peer in launch.peers:
             with suppress(OSError, AttributeError):
                 memory[peer.name] = int(Path(f"/proc/{peer.process.pid}/statm").read_text().split()[1]) * 4096
+                threads = Path(f"/proc/{peer.process.pid}/task").glob("*/comm") if peer.role == "seeder" else ()
+                if (loops := sum(it.read_text() == "loop\n" for it in threads)) > 1:
+                    shards[peer.name] = loops
         busy = round(1 - (idle - last[1]) / max(1, total - last[0]), 2)
-        launch.note("machine", cores=len(cores), busy=busy, lag=round(lag, 3), sent=sent, memory=memory)
+        launch.note("machine", cores=len(cores), busy=busy, lag=round(lag, 3), sent=sent, memory=memory, shards=shards)
         last = total, idle

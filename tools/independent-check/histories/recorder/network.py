@@ -9,6 +9,7 @@ PORT, HTTP_PORT = 7400, 7480
 CORE = "198.18.0.1"
 LIBC = ctypes.CDLL(None)
 SHAPE = "root tbf burst 32k latency 60ms rate"
+COSTLY_RULES = 2000
 MAC = "02:00:00:00:00:01"
 
 # What the router drops, to and from each address in the set of that name.
@@ -72,6 +73,13 @@ class Place:
 
     def filter(self, name, is_on):
         sh(f"nft {'add' if is_on else 'delete'} element ip faults {name} {{ {self.ip} }}")
+
+    def make_packets_costly(self):
+        """With no offload and a long firewall, a seeder's loop is busy at a rate that a few players can take."""
+        table = f"netdev {self.name}"
+        rules = [f"add table {table}", f"add chain {table} costly {{ type filter hook ingress device {self.name} priority 0; }}"]
+        rules += [f"add rule {table} costly udp dport {port} drop" for port in range(1, COSTLY_RULES)]
+        sh(f"ip -n {self.name} link set eth0 gso_max_segs 1; nft '{'; '.join(rules)}'")
 
     def socket(self):
         """A TCP socket on that machine itself, so that monitoring does not queue behind blocks."""

@@ -14,17 +14,17 @@ class Patch:
     skew_s = 0.5
     unlocking: Path | None = None  # The statement that has a sealed release's key.
 
-    def __init__(self, launch, interval_s, shrink):
+    def __init__(self, launch, interval_s, scale):
         rng, self.launch, self.interval_s = launch.stream("patch"), launch, interval_s
         self.kind, self.is_open, self.keys = KINDS[launch.seed % 3], launch.seed % 4 == 0, launch.work / "launch"
-        self.block_size = rng.choice(["16KiB", "16KiB", "64KiB"]) if shrink == 1 else "16KiB"
+        self.block_size = rng.choice(["16KiB", "16KiB", "64KiB"]) if scale == 1 else "16KiB" if scale < 1 else "64KiB"
 
         def noise(least, most):
-            return rng.randbytes(rng.randint(least, most) // shrink)
+            return rng.randbytes(int(rng.randint(least, most) * scale))
 
         self.old = {f"data/{i}.pak": noise(500_000, 1_700_000) for i in range(12)}
         self.old |= {"run.sh": b"old", "empty": b"", "gone/dropped.pak": noise(50_000, 50_000)}
-        kept, fresh = 200_000 // shrink, {f"data/{i}.pak": noise(500_000, 1_200_000) for i in range(8)}
+        kept, fresh = int(200_000 * scale), {f"data/{i}.pak": noise(500_000, 1_200_000) for i in range(8)}
         fresh |= {"more/added.pak": noise(900_000, 900_000)}
         self.changed_bytes = sum(map(len, fresh.values()))
         self.new = {name: data for name, data in self.old.items() if not name.startswith("gone")} | {"run.sh": b"new"}

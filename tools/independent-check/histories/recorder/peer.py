@@ -27,6 +27,7 @@ class Peer:
         self.is_source = role in ("origin", "seeder")
         self.partial = self.output / ".patchswarm/stage" if self.is_update else disk.root / "out.partial"
         self.manifest, self.ticket = shutil.copy(launch.patch.manifest, disk.root / "manifest"), launch.work / f"{name}.ticket"
+        self.memory = launch.work / f"{name}.run"  # Its machine's /run, which a power cut empties.
         self.key = self.process = self.watcher = self.progress = None
         self.busy = self.done = self.saved = self.started = self.unconfirmed = self.edited = False
         self.shift, self.argv, self.own = [0, 0], [], set()
@@ -48,21 +49,32 @@ class Peer:
             shutil.copy(seeders, f"{self.manifest}.seeders")
         await aside(self.disk.sync)
         self.argv = [*argv, "--state", self.state, "--json", "--listen", f"{self.place.own_ip}:{PORT}"]
-        self.argv += ["--record", records / "record.jsonl"] * ("--follow" not in argv)
+        self.argv += ["--record", records / "record.jsonl"]
         records.mkdir(parents=True)
         if self.role != "origin":
             self.key = (await launch.command("identity", "--state", self.state))[1].strip()
-        if self.role == "attacker" or self.role != "origin" and not patch.is_open:
-            is_for_all = self.name in ADMITTED_TO_ALL or "--follow" in argv
-            flag = ["--seeder", "--all-releases"] if is_for_all else ["--seeder"] * (self.role == "seeder")
-            _, ticket = await launch.command("ticket", self.manifest, self.key, "--key", patch.keys / "admission.key", *flag)
-            self.ticket.write_text(ticket)
-            self.argv += ["--ticket", self.ticket]
+        self.argv += await self.admit(argv)
         if self.role != "attacker":
             self.argv += ["--commands", "--clock-shift", self.clock, "--http", f"127.0.0.1:{HTTP_PORT}"]
         self.argv += ["--strict-clock"] * (self.role == "seeder")
         self.note("node", role=self.role, place=self.place.name, nat=self.place.nat, key=self.key, **facts)
         launch.peers.append(self)
+
+    async def admit(self, argv):
+        """The arguments that get it into the swarm."""
+        patch = self.launch.patch
+        if self.role == "origin" or self.role != "attacker" and patch.is_open:
+            return []
+        is_for_all = self.name in ADMITTED_TO_ALL or "--follow" in argv
+        flag = ["--seeder", "--all-releases"] if is_for_all else ["--seeder"] * (self.role == "seeder")
+        _, ticket = await self.launch.command("ticket", self.manifest, self.key, "--key", patch.keys / "admission.key", *flag)
+        self.ticket.write_text(ticket)
+        return ["--ticket", self.ticket]
+
+    def source_argv(self, manifest):
+        if self.role == "origin":
+            return ["origin", *self.subject(manifest), "--key", self.launch.patch.keys / f"{self.name}.key"]
+        return ["seed", *self.subject(manifest)]
 
     def subject(self, manifest=None):
         """The arguments that say what it fetches or serves."""
@@ -87,7 +99,9 @@ class Peer:
         statements = [it.read_bytes().hex() for it in self.state.rglob("*.statement*") if it.suffix in (".statement", ".statement-spare")]
         # First, or a late recorder has the judge take this run's record for another's.
         self.note("start", argv=argv, statements=statements)
-        self.process = await asyncio.create_subprocess_exec(*argv, stdin=PIPE, stdout=PIPE, stderr=PIPE, limit=1 << 22)
+        self.memory.mkdir(exist_ok=True)
+        env = os.environ | dict(RUNTIME_DIRECTORY=str(self.memory))
+        self.process = await asyncio.create_subprocess_exec(*argv, stdin=PIPE, stdout=PIPE, stderr=PIPE, limit=1 << 22, env=env)
         self.watcher = self.launch.spawn(self.watch())
 
     async def watch(self):
@@ -166,6 +180,7 @@ class Peer:
     async def cut_power(self):
         await self.end()
         await aside(self.disk.cut_power)
+        shutil.rmtree(self.memory)
         self.note("power_cut")
         if self.role == "player":
             self.look("power_cut")
@@ -190,13 +205,15 @@ class Peer:
             self.busy = False
         self.done = True
 
+    async def verify(self):
+        return (await self.launch.command("verify", self.manifest, "--install", self.output, "--json"))[0]
+
     async def retire(self):
         """A player that has finished switches its machine off at the wall."""
         if self.role == "player" and self.disk.can_lose_power:
             await self.cut_power()
         if self.is_update:
-            code, _ = await self.launch.command("verify", self.manifest, "--install", self.output, "--json")
-            self.note("verify", code=code, output=tree(self.output, ".patchswarm"))
+            self.note("verify", code=await self.verify(), output=tree(self.output, ".patchswarm"))
         self.launch.peers.remove(self)
         await aside(self.disk.remove)
 

@@ -153,7 +153,9 @@ impl Model {
     /// An update is held to what was confirmed before its round.
     pub(super) fn judge(&self, channel: &str, updated: &Updated) -> Outcome {
         let Updated { code, before, after, is_confirmed, has_met_a_revoked_key } = *updated;
-        if code != Some(0) {
+        // The channel has gone on just as the game was changed. What it has now is judged like any other install.
+        let is_overtaken = code == Some(14) && before != after;
+        if code != Some(0) && !is_overtaken {
             // A restored store lets a revoked key write again, and an install that knows better refuses that.
             let is_rightly_refused = code == Some(3) && has_met_a_revoked_key;
             assert!(

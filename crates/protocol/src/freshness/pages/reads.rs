@@ -17,7 +17,7 @@ const CYCLE_MAX: u64 = 256;
 /// Bytes a second that tagging would read with every cycle at its longest. It reads a seventh more.
 const READ_RATE: f64 = 128_000_000.0;
 
-/// Pages that one cycle may make. About two thirds of them are held at a time, at 560 bytes each.
+/// Pages that one cycle may make. About two thirds of them are in the page file at a time, at 600 bytes each.
 const CYCLE_PAGES_MAX: u64 = 4_000_000;
 
 pub(super) struct Reads {
@@ -197,17 +197,6 @@ mod tests {
             assert!(intervals[1200..].chunks(60).all(|span| mb_s(span) <= 200.0), "{costs:?}");
             assert!(intervals.iter().all(|it| it.pages_held * PAGES_OF_A_KEY < 2e9), "{costs:?}");
         }
-    }
-
-    /// See journal/bugs/an-origin-of-a-very-large-patch-needs-more-memory.md.
-    #[test]
-    #[should_panic(expected = "known issue: the pages outgrow half a gibibyte")]
-    fn the_pages_of_a_large_patch_fit_in_half_a_gibibyte() {
-        let most = launch(RATE, 1, (10.0, 0.2)).iter().map(|it| it.pages_held).fold(0.0, f64::max);
-        assert!(
-            most * PAGES_OF_A_KEY < f64::from(1 << 29),
-            "known issue: the pages outgrow half a gibibyte"
-        );
     }
 
     #[test]

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use patchswarm_trust::{Page, PageId};
 
+use super::filed::{Filed, Keyed};
 use super::reads::Reads;
 use crate::context::Context;
 use crate::freshness::Authority;
@@ -22,8 +23,9 @@ const JOB_PAGES_MAX: usize = 2048;
 
 /// Keys go by their [`Authority::serial_of`].
 pub(super) struct Tagging {
-    /// By key and generation. They are only ever in memory, as the keys are.
+    /// By key and generation. Those of far keys are `filed` instead, if the disk takes them.
     made: BTreeMap<u64, Vec<Option<Box<Page>>>>,
+    filed: Filed,
     /// By generation: the keys whose pages were asked for and missing.
     missed: BTreeMap<u32, BTreeSet<u64>>,
     /// By generation: the keys of its job.
@@ -46,6 +48,7 @@ impl Tagging {
 
         Self {
             made: BTreeMap::new(),
+            filed: Filed::default(),
             missed: BTreeMap::new(),
             running: BTreeMap::new(),
             in_demand: vec![false; generations as usize],
@@ -96,6 +99,9 @@ impl Tagging {
     pub(super) fn sweep(&mut self, cx: &mut Context, authority: &mut Authority) {
         self.made.retain(|key, _| key >= authority.reach().start());
         self.reads.advance_to(authority.next_serial());
+        if let Some(task) = self.filed.read(authority.next_serial()) {
+            cx.work(task);
+        }
         let all = u64::from(cx.generations());
         let due = (cx.now.since_start().div_duration_f64(cx.interval) * all as f64) as u64;
         let from = std::mem::replace(&mut self.swept, due).max(due.saturating_sub(all));
@@ -121,16 +127,40 @@ impl Tagging {
         let end = keys.last().filter(|_| !pages.is_empty()).map(|last| last + 1);
         self.reads.finish(generation, end);
         let mut missed = self.missed.remove(&generation).unwrap_or_default();
-        for (key, page) in keys.into_iter().zip(pages) {
-            let of_key = self.made.entry(key).or_insert_with(|| vec![None; self.in_demand.len()]);
-            of_key[generation as usize] = Some(Box::new(page));
-            missed.remove(&key);
+        let mut pages = Vec::from_iter(keys.into_iter().zip(pages));
+        pages.iter().for_each(|(key, _)| _ = missed.remove(key));
+        if let Some(task) = self.filed.write(authority.next_serial(), &mut pages) {
+            cx.work(task);
         }
+        self.keep(pages);
         if !missed.is_empty() {
             self.missed.insert(generation, missed);
             self.reads.enqueue(generation);
         }
         self.start_jobs(cx, authority);
+    }
+
+    pub(super) fn written(&mut self, slot: u32, refused: Vec<Page>) {
+        let refused = self.filed.written(slot, refused);
+        self.keep(refused);
+    }
+
+    /// A slot that has rotted brings no pages. They are made again, long before they are asked for.
+    pub(super) fn read_back(&mut self, slot: u32, pages: Vec<Page>) {
+        let (generation, keys) = self.filed.was_read(slot);
+        if pages.is_empty() {
+            self.missed.entry(generation).or_default().extend(keys.clone());
+            self.reads.enqueue(generation);
+        }
+        self.keep(keys.zip(pages));
+    }
+
+    fn keep(&mut self, pages: impl IntoIterator<Item = Keyed>) {
+        for (key, page) in pages {
+            let of_key = self.made.entry(key).or_insert_with(|| vec![None; self.in_demand.len()]);
+            let generation = page.id().generation as usize;
+            of_key[generation] = Some(Box::new(page));
+        }
     }
 
     fn start_jobs(&mut self, cx: &mut Context, authority: &mut Authority) {
@@ -141,7 +171,8 @@ impl Tagging {
             && let Some((generation, end)) = self.reads.start(&mut cx.rng.tagging)
         {
             let mut serials = self.missed.remove(&generation).unwrap_or_default();
-            serials.extend(next..end);
+            // A page that is missed while it is filed is made again, since that disk may hang.
+            serials.extend((next..end).filter(|&key| !self.filed.has(generation, key)));
             serials.retain(|&key| key >= oldest && self.get(key, generation).is_none());
             if serials.is_empty() {
                 self.reads.finish(generation, Some(end));

@@ -27,6 +27,7 @@ impl Lacked {
 
     /// It is due at once.
     pub(super) fn push_front(&mut self, cx: &Context, name: PeerId) {
+        self.make_room();
         digits(cx.register.number(name)).rev().for_each(|it| self.numbers.push_front(it));
         self.len += 1;
         match self.batches.front_mut() {
@@ -36,11 +37,22 @@ impl Lacked {
     }
 
     pub(super) fn push_back(&mut self, cx: &Context, name: PeerId, due_at: Time) {
+        self.make_room();
         self.numbers.extend(digits(cx.register.number(name)));
         self.len += 1;
         match self.batches.back_mut() {
             Some((due, count)) if *due == due_at => *count += 1,
             _ => self.batches.push_back((due_at, 1)),
+        }
+    }
+
+    /// A queue that doubled would be a third empty on average.
+    fn make_room(&mut self) {
+        if self.numbers.len() == self.numbers.capacity() {
+            self.numbers.reserve_exact(self.numbers.len() / 8 + 8);
+        }
+        if self.batches.len() == self.batches.capacity() {
+            self.batches.reserve_exact(self.batches.len() / 8 + 1);
         }
     }
 

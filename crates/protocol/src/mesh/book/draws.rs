@@ -29,11 +29,11 @@ impl Book {
         let least = due.iter().map(|entry| doubt(entry)).min()?;
         due.retain(|entry| doubt(entry) == least);
         if cx.rng.mesh.random() {
-            let mut introducers: Vec<PeerId> = due.iter().map(|entry| entry.introducer).collect();
+            let mut introducers: Vec<PeerId> = due.iter().map(|entry| *entry.introducer).collect();
             introducers.sort_unstable();
             introducers.dedup();
             let introducer = *introducers.choose(&mut cx.rng.mesh)?;
-            due.retain(|entry| entry.introducer == introducer);
+            due.retain(|entry| *entry.introducer == introducer);
         }
         due.shuffle(&mut cx.rng.mesh);
         let key = due.into_iter().min_by_key(|entry| order(entry))?.key();
@@ -74,8 +74,8 @@ impl Book {
         suits: impl Fn(&Context, &Entry) -> bool,
     ) -> Vec<&Entry> {
         let is_due = |entry: &&Entry| {
-            entry.history.due_at(cx, urgency, 1) <= cx.now
-                && suits(cx, entry)
+            suits(cx, entry)
+                && entry.history.due_at(cx, urgency, 1) <= cx.now
                 && (entry.contact.address.home.is_some()
                     || entry.may_dial_directly(&self.introducers))
         };

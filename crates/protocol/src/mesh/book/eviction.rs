@@ -23,7 +23,7 @@ impl Book {
         let mut named: BTreeMap<&PeerId, usize> = BTreeMap::new();
         may_go().for_each(|it| *named.entry(&it.introducer).or_default() += 1);
         let most = named.values().max();
-        let theirs = may_go().filter(|it| named.get(&it.introducer) == most);
+        let theirs = may_go().filter(|it| named.get(&*it.introducer) == most);
         let doubt = |it: &&Entry| (!it.history.reachable, it.history.failures);
         let sample = theirs.sample(&mut cx.rng.mesh, EVICTION_SAMPLE);
         let worst = sample.into_iter().max_by_key(doubt).expect("a full book has entries").key();

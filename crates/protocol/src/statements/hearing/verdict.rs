@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use patchswarm_trust::{Ledger, Manifest};
+use patchswarm_trust::Ledger;
 
 use super::Hearing;
-use crate::statements::{Act, Meaning, Order, Place, SLEEP, Statements, Why};
+use crate::statements::{Act, Cleared, Meaning, Order, Place, Statements, Why};
 use crate::{Event, Output};
 
 /// The user is told of no wait that is shorter, such as for an origin that has just started.
@@ -14,70 +14,6 @@ const UNTOLD_MAX: Duration = Duration::from_secs(3);
 /// For so long after its last neighbour spoke, a player is not alone. One that has all that it needs
 /// may well have hung up.
 const COMPANY_LASTS: Duration = Duration::from_secs(60);
-
-/// Nobody in reach knew of a withdrawal just now. A save, an overwrite and a commit each take one.
-#[derive(Debug)]
-pub struct Cleared {
-    /// `None` only in tests that ask nobody.
-    manifest: Option<Manifest>,
-    why: Option<Why>,
-    has_an_origin_answered: bool,
-    is_replaced: bool,
-    wall_ms: u64,
-}
-
-impl Cleared {
-    /// Whether a sure origin has just named the ledger of [`Self::manifest`], or else the store has just
-    /// given it, and that ledger allows the release. A commit is cleared without this only if the launcher has chosen to go on.
-    pub fn is_confirmed(&self) -> bool {
-        self.why.is_none()
-    }
-
-    /// What stood in the way of a confirmation.
-    pub fn why(&self) -> Option<Why> {
-        self.why
-    }
-
-    /// The manifest under the memory that was judged. An install keeps that.
-    ///
-    /// # Panics
-    /// For a test's clearance that nobody was asked for.
-    pub fn manifest(&self) -> &Manifest {
-        self.manifest.as_ref().expect("a question has been asked")
-    }
-
-    /// Whether any origin answered the question, with a confirmation or without.
-    pub fn has_an_origin_answered(&self) -> bool {
-        self.has_an_origin_answered
-    }
-
-    /// Whether an origin has said that it serves this release only as an earlier one.
-    pub fn is_replaced(&self) -> bool {
-        self.is_replaced
-    }
-
-    /// Whether the channel by which the release came has expired. Only a save is cleared in spite of that.
-    pub fn has_expired(&self) -> bool {
-        self.why == Some(Why::Expired)
-    }
-
-    /// Whether the machine may have slept since, by this Unix time. It must then ask again.
-    pub fn is_stale(&self, wall_ms: u64) -> bool {
-        Duration::from_millis(wall_ms.saturating_sub(self.wall_ms)) > SLEEP
-    }
-
-    /// For tests that have nobody to ask.
-    #[cfg(feature = "testing")]
-    pub fn unasked() -> Self {
-        Self {
-            manifest: None,
-            why: Some(Why::NoAnswer),
-            has_an_origin_answered: false,
-            is_replaced: false,
-            wall_ms: u64::MAX,
-        }
-    }
-}
 
 impl Statements {
     /// Nobody has shown a withdrawal. Says whether that ends the question.

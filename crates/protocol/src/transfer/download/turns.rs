@@ -7,7 +7,7 @@
 
 use super::Download;
 use crate::context::Context;
-use crate::transfer::hash_gate::Turn;
+use crate::transfer::gate::Turn;
 use crate::transfer::supplier::Supplier;
 use crate::transfer::{FULL, Gate, Inventory};
 use crate::{LinkId, Role};

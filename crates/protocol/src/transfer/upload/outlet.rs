@@ -30,7 +30,7 @@ pub(super) struct Outlet {
     pub(super) requests: VecDeque<Request>,
     /// The mixes that remain of the request before those. They were chosen together, so that each
     /// adds something to the others.
-    pub(super) planned: Option<Order>,
+    pub(super) planned: Option<Box<Order>>,
     /// Blocks that are with the workers.
     mixing: u32,
     /// The generation of each block that is with the transport, oldest first.
@@ -108,9 +108,9 @@ impl Outlet {
         let order = match planned.weights.len().checked_sub(size) {
             Some(rest @ 1..) => {
                 let (inputs, weights) = (planned.inputs.clone(), planned.weights.split_off(rest));
-                Order { inputs, weights, ..*planned }
+                Order { inputs, weights, ..**planned }
             }
-            _ => self.planned.take()?,
+            _ => *self.planned.take()?,
         };
         self.mixing += order.weights.len() as u32;
         Some(order)

@@ -71,7 +71,7 @@ pub(crate) struct Rig {
     /// The entries of the scripted origin's log.
     log: Vec<PeerId>,
     pub(crate) labels: Arc<MemoryDisk>,
-    store: Store,
+    pub(crate) store: Store,
     scratch: Scratch,
     links: BTreeMap<LinkId, Name>,
     links_made: u64,

@@ -11,11 +11,9 @@ use crate::format::{Build, Entry};
 use crate::install::disk::Disk;
 use crate::install::found;
 use crate::install::reading::{is_present, metadata};
-use crate::install::state::Record;
 use crate::install::state::{
-    Commit, Held, Intent, Planned, Progress, Start, State, Target, Version,
+    Commit, Held, Intent, Planned, Progress, Record, Start, State, Target, Version,
 };
-use crate::install::times::times_now;
 use crate::install::web_place::WebPlace;
 
 const BEFORE: [&str; 2] = ["before", "before.copy"];
@@ -88,8 +86,8 @@ fn state_of(disk: &Disk, installed: Installed, note: &str) -> Result<Option<Stat
     }
     // No times were kept. But a file that is younger than the note is not the one that was verified.
     let noted_at = metadata(&disk.own(note))?.and_then(|it| found::time_of(&it));
-    let times = times_now(disk, &build)?;
-    let times = times.into_iter().map(|time| time.filter(|_| time <= noted_at)).collect();
+    let times = found::look_at_each(build.entries(), |entry| found::time_now(disk, entry))?;
+    let times = times.map(|time| time.filter(|_| time <= noted_at)).collect();
     Ok(Some(State::Holds(Held { version, build, times, kept: [].into() })))
 }
 

@@ -6,14 +6,15 @@ use std::time::{Duration, SystemTime};
 use super::outcomes::flip;
 use super::*;
 use crate::Phase;
-use crate::install::Job;
+use crate::install::context::Install;
 use crate::install::disk::Change;
 use crate::install::early_check::EarlyCheck;
-use crate::install::known::Presume;
+use crate::install::planner::Goal;
+use crate::install::scan::{Earlier, Presume};
 
 const LEN: usize = 3 * PIECE + 5;
 
-/// The bytes that the next survey reads, and whether it finds the game's one file right. That was hashed early, in
+/// The bytes that the next scan reads, and whether it finds the game's one file right. That was hashed early, in
 /// its place or in the stage, and then `meddle` had its path.
 fn after(is_staged: bool, meddle: impl FnOnce(&Path, &Pace)) -> (u64, bool) {
     patchswarm_runtime::watch_downloads();
@@ -33,8 +34,9 @@ fn after(is_staged: bool, meddle: impl FnOnce(&Path, &Pace)) -> (u64, bool) {
     };
     let (pace, build) =
         (Pace::new(Controls::default(), Arc::new(tell)), &made.release.index().build);
-    let job = Job::new(&disk, &made.release, &pace).unwrap();
-    let first = job.survey().unwrap();
+    let install =
+        Install::open(&disk, &pace, &made.release, &player.wishes, Goal::INSTALL).unwrap();
+    let first = install.scan_for(build).unwrap();
     let check = EarlyCheck::new(&disk, build, &first, false).unwrap();
     check.reads.with(|hashes, now| {
         hashes.finish(0, now);
@@ -42,10 +44,11 @@ fn after(is_staged: bool, meddle: impl FnOnce(&Path, &Pace)) -> (u64, bool) {
     });
     check.read_due(&|| false);
     meddle(&path, &pace);
-    let checked = check.finish(&first, &pace).unwrap();
-    let survey = job.survey_knowing((None, Some(&checked)), Presume::Nothing).unwrap();
-    let entry = build.find("pak").unwrap();
-    (*read.lock().unwrap(), survey.has(entry) || survey.has_staged(&[entry]))
+    let checked = check.finish(&first).unwrap();
+    let scan =
+        install.scan(Presume::Nothing, Earlier { last: None, early: Some(&checked) }).unwrap();
+    let entry = &build.entries()[0];
+    (*read.lock().unwrap(), scan.has(entry) || scan.has_staged([entry]))
 }
 
 fn as_another_program(script: &str, path: &Path) {

@@ -1,7 +1,7 @@
 //! A pause may last for weeks, so nothing that was learnt before it is acted on.
 
 use super::*;
-use crate::install::PLANS_MAX;
+use crate::install::planner::PLANS_MAX;
 
 /// The next update is paused this often as it is about to change the game. `act` fills each pause.
 fn pause(player: &mut Player, times: usize, act: impl Fn(&Disk) + Send + Sync + 'static) {

@@ -187,3 +187,76 @@ fn a_rewritten_pak_is_hashed_again_only_if_somebody_else_may_have_written_to_it(
         assert_eq!(read.unwrap() > LEN as u64 / 4, keeps_it_open.is_some());
     }
 }
+
+/// A game of so many files that an update notes having synced them.
+fn many_files() -> (Player, Tree, Made) {
+    let mut game: Tree = (0..1100).map(|it| (format!("data/{it}"), file(it, 9))).collect();
+    game.extend(tree([("data/tool", Node::Program(noise(5000, 9))), ("empty", Node::Folder)]));
+    let (made, mut player) = (release(&game, &[]), Player::with(&Tree::new()));
+    player.update(&made).unwrap();
+    (player, game, made)
+}
+
+/// How many of the game's files an update syncs.
+fn syncs_of(player: &mut Player, made: &Made) -> usize {
+    let (synced, data) = (Arc::new(Mutex::new(0)), player.path("data"));
+    let count = synced.clone();
+    player.gate = Some(Box::new(move |change, path| {
+        *count.lock().unwrap() +=
+            usize::from(change == Change::Sync && path.parent() == Some(&data));
+        Ok(())
+    }));
+    player.update(made).unwrap();
+    *synced.lock().unwrap()
+}
+
+#[test]
+fn a_quick_update_syncs_many_files_again_only_if_they_were_copied() {
+    let (mut player, game, made) = many_files();
+    assert_eq!(syncs_of(&mut player, &made), 1101);
+    player.wishes.quick = true;
+    assert_eq!(syncs_of(&mut player, &made), 0);
+
+    let mut copy = Player { wishes: player.wishes.clone(), ..Player::with(&Tree::new()) };
+    let mut cp = std::process::Command::new("cp");
+    assert!(cp.arg("-a").arg(player.path(".")).arg(copy.root()).status().unwrap().success());
+    assert_eq!(copy.condition(), Some(Condition::Ready));
+    assert_eq!([(); 2].map(|()| syncs_of(&mut copy, &made)), [1101, 0]);
+
+    let mut new = game.clone();
+    new.insert("data/7".into(), file(7000, 9));
+    let hotfix = release(&new, &[&game]);
+    assert_eq!([(); 2].map(|()| syncs_of(&mut player, &hotfix)), [0, 0]);
+    player.assert_holds(&[&new]);
+}
+
+#[test]
+fn a_quick_update_of_many_files_repairs_all_that_a_look_can_show() {
+    let (mut player, game, _) = many_files();
+    let mut new = game.clone();
+    let dropped = Tree::from_iter(new.remove_entry("data/7"));
+    let made = release(&new, &[&game]).proven();
+    player.wishes.quick = true;
+    player.update(&made).unwrap();
+    let damages: [&dyn Fn(&Path); 6] = [
+        &|root| fs::remove_file(root.join("data/1")).unwrap(),
+        &|root| fs::write(root.join("data/2"), noise(6000, 9)).unwrap(),
+        &|root| {
+            fs::set_permissions(root.join("data/tool"), fs::Permissions::from_mode(0o644)).unwrap()
+        },
+        &|root| fs::remove_dir(root.join("empty")).unwrap(),
+        &|root| {
+            fs::rename(root.join("data/3"), root.join(".patchswarm/elsewhere")).unwrap();
+            symlink("../.patchswarm/elsewhere", root.join("data/3")).unwrap();
+        },
+        &|root| {
+            lay_out(root, &dropped);
+            fs::remove_file(root.join("data/4")).unwrap();
+        },
+    ];
+    for damage in damages {
+        damage(player.root());
+        player.update(&made).unwrap();
+        player.assert_holds(&[&new]);
+    }
+}

@@ -263,13 +263,15 @@ fn what_chattr_has_fixed_stops_no_commit_halfway() {
     }
 }
 
-/// On exFAT through FUSE it is the same file, and nothing shows that.
+/// On exFAT through FUSE it is the same file, and nothing shows that. A lease counts for nothing there, nor for a file
+/// with two names, so only the folded name gives the user away.
 #[test]
 #[cfg(target_os = "linux")]
 fn a_file_that_is_in_use_under_another_spelling_stops_the_commit() {
     let build = |seed| tree([("level.pak", file(seed, 9))]);
     let (made, mut player) = (release(&build(2), &[&build(1)]), Player::with(&build(1)));
     player.looks_for_users = true;
-    let _game = File::create(player.path("LEVEL.PAK")).unwrap();
+    fs::hard_link(player.path("level.pak"), player.path("LEVEL.PAK")).unwrap();
+    let _game = File::open(player.path("LEVEL.PAK")).unwrap();
     assert!(matches!(player.refusal(&made), Error::FileInUse { .. }));
 }

@@ -13,6 +13,7 @@ macro_rules! require {
 mod checks;
 mod choices;
 mod live_game;
+mod turned_back;
 mod versions;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,97 @@
+//! What is known of a game between updates: what its folder holds, and what its channel gives.
+
+use patchswarm_trust::PatchId;
+
+use crate::{Activity, Condition, Installed, State};
+
+/// The game on the disk.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct OnDisk {
+    pub(super) installed: Installed,
+    pub(super) bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Known {
+    /// `None` until the disk has been read.
+    on_disk: Option<Option<OnDisk>>,
+    /// The release that the channel gives.
+    pub(super) latest: Option<PatchId>,
+    /// The last release that was heard to be withdrawn, and why.
+    withdrawal: Option<(PatchId, String)>,
+}
+
+impl Known {
+    /// Says whether that is news.
+    pub(super) fn note_disk(&mut self, on_disk: Option<OnDisk>) -> bool {
+        self.on_disk.replace(on_disk.clone()) != Some(on_disk)
+    }
+
+    /// A withdrawal of the installed release matters more than any other.
+    pub(super) fn note_withdrawal(&mut self, release: PatchId, reason: &str) {
+        if self.withdrawal().is_none() {
+            self.withdrawal = Some((release, reason.into()));
+        }
+    }
+
+    pub(super) fn has_read_the_disk(&self) -> bool {
+        self.on_disk.is_some()
+    }
+
+    pub(super) fn release(&self) -> Option<PatchId> {
+        self.installed().map(|it| it.release)
+    }
+
+    /// The release that the game holds in full.
+    pub(super) fn ready_release(&self) -> Option<PatchId> {
+        self.installed().filter(|it| it.ready).map(|it| it.release)
+    }
+
+    pub(super) fn game_bytes(&self) -> u64 {
+        self.on_disk.iter().flatten().map(|it| it.bytes).sum()
+    }
+
+    pub(super) fn is_playable(&self) -> bool {
+        self.installed()
+            .is_some_and(|it| matches!(it.condition, Condition::Ready | Condition::Playable))
+    }
+
+    /// A game with changed files may have a mod.
+    pub(super) fn can_be_running(&self) -> bool {
+        self.installed().is_some_and(|it| it.condition != Condition::HalfUpdated)
+    }
+
+    /// The state of a game for which nothing runs.
+    pub(super) fn state(&self) -> State {
+        let (playable, withdrawal) = (self.is_playable(), self.withdrawal());
+        let is_behind = self.latest.zip(self.release()).is_some_and(|(latest, own)| latest != own);
+        let damage = self.installed().and_then(|it| match it.condition {
+            Condition::Changed => Some("the game's files have changed; an update restores them"),
+            Condition::HalfUpdated => Some("an update was cut short; the next one finishes it"),
+            Condition::Ready | Condition::Playable => None,
+        });
+        State {
+            state: match (self.has_read_the_disk(), playable) {
+                (false, _) => Activity::Checking,
+                (true, false) => Activity::Idle,
+                (true, true) => Activity::Ready,
+            },
+            fraction: f64::from(playable),
+            version: self.installed().map(|it| it.version.clone()),
+            playable,
+            outdated: is_behind || withdrawal.is_some(),
+            message: withdrawal
+                .map(|it| format!("this version is withdrawn: {it}"))
+                .or(damage.map(Into::into)),
+            ..State::default()
+        }
+    }
+
+    fn withdrawal(&self) -> Option<&str> {
+        self.withdrawal.as_ref().filter(|it| Some(it.0) == self.release()).map(|it| &*it.1)
+    }
+
+    fn installed(&self) -> Option<&Installed> {
+        Some(&self.on_disk.as_ref()?.as_ref()?.installed)
+    }
+}

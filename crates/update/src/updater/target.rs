@@ -1,0 +1,88 @@
+//! An update before it has a manifest.
+
+use std::path::PathBuf;
+use std::time::Instant;
+
+use patchswarm_runtime::{Controls, Manifest, Trust};
+
+use super::Options;
+use crate::install::Pace;
+use crate::location::{load_manifest_for_status, load_manifest_unless_stopped};
+use crate::locking::cancel_run;
+use crate::{Error, Release, Report};
+
+/// Which game to bring to which release. These are the options that count even if the manifest cannot be had.
+#[derive(Clone, Debug)]
+pub struct Target {
+    /// A channel or a manifest: a file or a URL.
+    pub location: PathBuf,
+    /// The pin. The install remembers it.
+    pub trust: Trust,
+    /// See [`Options::install`].
+    pub install: PathBuf,
+    /// See [`Options::fetch_only`].
+    pub fetch_only: bool,
+    /// See [`Options::disk_max`].
+    pub disk_max: Option<u64>,
+}
+
+impl Target {
+    /// The options that have no default, and the defaults for the rest.
+    pub fn new(
+        location: impl Into<PathBuf>,
+        trust: impl Into<Trust>,
+        install: impl Into<PathBuf>,
+    ) -> Self {
+        let (location, trust, install) = (location.into(), trust.into(), install.into());
+        Self { location, trust, install, fetch_only: false, disk_max: None }
+    }
+
+    /// For an update. The player's wait begins here.
+    pub(super) fn load(
+        &self,
+        pace: &Pace,
+        adjust: impl FnOnce(&mut Options) -> Result<(), Error>,
+    ) -> Result<Options, Error> {
+        let (Self { location, trust, install, .. }, began_at) = (self, Instant::now());
+        let tell = |report| (pace.tell)(Report::Peer(Box::new(report)));
+        let loaded =
+            load_manifest_unless_stopped(location, *trust, install, &pace.controls, &tell)?;
+        Ok(Options { began_at, ..self.options(loaded.into(), adjust)? })
+    }
+
+    /// For anything else. It writes nothing, and never falls back on a half updated game's manifest.
+    pub(crate) fn load_latest(
+        &self,
+        controls: &Controls,
+        adjust: impl FnOnce(&mut Options) -> Result<(), Error>,
+    ) -> Result<Options, Error> {
+        let manifest =
+            load_manifest_for_status(&self.location, self.trust, &self.install, controls)?;
+        self.options(manifest, adjust)
+    }
+
+    fn options(
+        &self,
+        manifest: Manifest,
+        adjust: impl FnOnce(&mut Options) -> Result<(), Error>,
+    ) -> Result<Options, Error> {
+        let mut options = Options::new(manifest, self.install.clone());
+        (options.fetch_only, options.disk_max) = (self.fetch_only, self.disk_max);
+        options.peer.location = Some(self.location.clone());
+        options.peer.publisher = self.trust.pin();
+        adjust(&mut options)?;
+        options.peer.mirrors = Release::mirror_urls(&options.peer.manifest, &options.peer.mirrors);
+        Ok(options)
+    }
+
+    /// A cancel may have come before the update had its manifest, or after it had ended for a stop. So it is carried
+    /// out once more, and the error says what is kept.
+    pub(crate) fn after_a_cancel(&self, error: Error, controls: &Controls) -> Error {
+        match error {
+            Error::Stopped | Error::CancelledButKept if controls.is_cancelled() => {
+                cancel_run(&self.install, self.fetch_only).err().unwrap_or(Error::Cancelled)
+            }
+            error => error,
+        }
+    }
+}
