@@ -44,7 +44,7 @@ pub(super) fn follow(
             leave(game.as_ref(), &first, pace, session);
             return Ok(());
         }
-        options = for_a_later_release(options, *heard, installs);
+        options = for_a_later_release(options, *heard, (&first, installs));
         session.set_in_the_background(!installs);
         served = match installs {
             true => converge(&mut options, pace, session)?,
@@ -55,14 +55,19 @@ pub(super) fn follow(
     Ok(())
 }
 
-/// This run has verified the game, and the wishes that were for its first release are on record or used up.
-fn for_a_later_release(earlier: Options, mut manifest: Manifest, installs: bool) -> Options {
+/// The wishes that were for the `first` release alone are on record, or used up.
+fn for_a_later_release(
+    earlier: Options,
+    mut manifest: Manifest,
+    (first, installs): (&Options, bool),
+) -> Options {
     if let Some((followed, now)) = manifest.followed().zip(cohort_of(&earlier.install).ok()) {
         let cohort = followed.cohort.map(|it| patchswarm_trust::Cohort { holds: now.holds, ..it });
         manifest = manifest.following(Followed { cohort, ..followed.clone() });
     }
     Options {
-        quick: earlier.quick || !earlier.fetch_only,
+        // A fetch beside a running game says nothing of the game's files, and the install checks them all.
+        quick: first.quick || (!installs && !first.fetch_only),
         fetch_only: !installs,
         allow_older: false,
         replace: false,
