@@ -10,16 +10,22 @@ use crate::harness::{GENERATION, Launch, Process, ROOT};
 use crate::updates::{assert_holds, release};
 use crate::withdrawals::withdrawal_of;
 
-const ALL: [&str; 6] = ["5455195", "892281a", "1607d67b", "f24b8f31", "fea3be8c", "7b128498"];
-const WITH_RELEASES: [&str; 5] = ["892281a", "1607d67b", "f24b8f31", "fea3be8c", "7b128498"];
+const ALL: [&str; 7] =
+    ["5455195", "892281a", "1607d67b", "f24b8f31", "fea3be8c", "7b128498", "8d381e4a"];
+const WITH_RELEASES: [&str; 6] =
+    ["892281a", "1607d67b", "f24b8f31", "fea3be8c", "7b128498", "8d381e4a"];
 
 pub(crate) fn unpacked(commit: &str) -> Launch {
-    println!("stored by {commit}");
-    let mut launch = Launch::new(0, "");
-    let mut tar = Command::new("tar");
-    tar.args(["-xzf", &format!("{ROOT}/crates/cli/tests/stored/{commit}.tar.gz")]);
-    assert!(tar.current_dir(launch.path("")).status().unwrap().success());
+    let mut launch = with_archive(commit);
     launch.bytes = launch.read("patch");
+    launch
+}
+
+pub(crate) fn with_archive(name: &str) -> Launch {
+    println!("stored by {name}");
+    let (launch, mut tar) = (Launch::new(0, ""), Command::new("tar"));
+    tar.args(["-xzf", &format!("{ROOT}/crates/cli/tests/stored/{name}.tar.gz")]);
+    assert!(tar.current_dir(launch.path("")).status().unwrap().success());
     launch
 }
 
@@ -211,8 +217,13 @@ fn a_channel_goes_on_to_a_stored_hotfix_and_its_install_refuses_an_older_one() {
 }
 
 #[test]
+fn a_channel_with_a_ledger_of_the_first_format_goes_on_to_a_hotfix() {
+    go_on_to_the_hotfix(unpacked("8d381e4a"));
+}
+
+#[test]
 fn a_rollback_reaches_a_stored_install_by_its_own_channel() {
-    for launch in ["f24b8f31", "fea3be8c", "7b128498"].map(unpacked) {
+    for launch in ["f24b8f31", "fea3be8c", "7b128498", "8d381e4a"].map(unpacked) {
         import(&launch);
         let _origin = origin(&launch, "r1", "public/release.manifest", "r1/public");
         launch.succeed("promote r1/public/release.manifest --channel live.channel --publisher-key r1/publisher.key");

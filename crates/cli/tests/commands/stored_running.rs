@@ -2,42 +2,20 @@
 //!
 //! These tests use only commands, and judge only what a studio or a player gets.
 
-use std::fs::{self, File};
+use std::fs;
 use std::process::Command;
 
+use crate::fixed_ports::Network;
 use crate::harness::{Launch, Process};
 use crate::stored::{line_in, unpacked};
 
 const LIVE: &str = "www/live.channel";
 const NEW_KEY: &str = "--publisher-key new-key/identity.key";
 
-/// The stored manifests name fixed ports, so each test has a network of its own, or else waits for its turn.
-enum Network {
-    Apart(Process),
-    Shared { _lock: File },
-}
-
 struct Game {
     launch: Launch,
     network: Network,
     pin: String,
-}
-
-impl Network {
-    fn new() -> Self {
-        let mut holder = Command::new("sh");
-        holder.args([
-            "-c",
-            "exec unshare -rn sh -c 'ip link set lo up && echo up && exec sleep 900'",
-        ]);
-        let mut holder = Process::spawn(holder);
-        if holder.wait_until(|line| line == "up").is_some() {
-            return Self::Apart(holder);
-        }
-        let lock = File::create(concat!(env!("CARGO_TARGET_TMPDIR"), "/stored-ports")).unwrap();
-        lock.lock().unwrap();
-        Self::Shared { _lock: lock }
-    }
 }
 
 impl Game {
@@ -56,23 +34,7 @@ impl Game {
     }
 
     fn command(&self, line: &str) -> Command {
-        let plain = self.launch.command(line);
-        let mut command = match &self.network {
-            Network::Shared { .. } => plain,
-            Network::Apart(holder) => {
-                let mut command = Command::new("nsenter");
-                command.args([
-                    "-U",
-                    "-n",
-                    "--preserve-credentials",
-                    "-t",
-                    &holder.id().to_string(),
-                ]);
-                command.arg(plain.get_program()).args(plain.get_args());
-                plain.get_envs().for_each(|(name, _)| _ = command.env_remove(name));
-                command
-            }
-        };
+        let mut command = self.network.enter(self.launch.command(line));
         command.current_dir(self.launch.path("running"));
         command
     }
