@@ -20,7 +20,7 @@ const EARLIER_CHANNEL: u8 = 4;
 
 const OWNER: u16 = 1;
 const GRANTED: u16 = 3;
-const LEDGER_LABEL: &[u8] = b"patchswarm ledger 1\n";
+const LEDGER_LABEL: &[u8] = b"patchswarm ledger 2\n";
 const MEMORY_LABEL: &[u8] = b"patchswarm memory 1\n";
 
 static GAME: LazyLock<Game> =
@@ -93,7 +93,7 @@ fn file(bytes: &[u8]) {
 
 /// The thief of a granted key signs any body. The owner can still sign a ledger that follows it.
 fn signed_body(body: &[u8]) {
-    let digest = blake3::derive_key("patchswarm 1 ledger body", body);
+    let digest = blake3::derive_key("patchswarm 1 ledger file", &[LEDGER_LABEL, body].concat());
     let key = SigningKey::from_bytes(&identity(GRANTED).to_bytes());
     let signature = key.sign(&[b"patchswarm ledger\n", &digest[..]].concat()).to_bytes();
     let bytes = [LEDGER_LABEL, body, &signature, &[0]].concat();

@@ -7,9 +7,9 @@ from nacl.signing import SigningKey
 from world import text
 
 PING = bytes(2)
-SWITCHING = b"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: patchswarm/5\r\n\r\n"
+SWITCHING = b"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: patchswarm/6\r\n\r\n"
 # How a call begins, up to its number.
-CALL = b"\xc0ps\0\x05\x08"
+CALL = b"\xc0ps\0\x06\x08"
 DATAGRAM_MAX = 1472
 TELLING = b"\0\r\n :/<>&=\x7e\x7f\x80\x82\x88\x89\xfe\xff"
 
@@ -53,8 +53,8 @@ def read_frame(stream):
     return read(stream, int.from_bytes(read(stream, 2), "big"))
 
 
-def request(relay, path="/5/relay"):
-    return f"GET {path} HTTP/1.1\r\nHost: {text(relay)}\r\nConnection: Upgrade\r\nUpgrade: patchswarm/5\r\n\r\n".encode()
+def request(relay, path="/6/relay"):
+    return f"GET {path} HTTP/1.1\r\nHost: {text(relay)}\r\nConnection: Upgrade\r\nUpgrade: patchswarm/6\r\n\r\n".encode()
 
 
 def connect(relay, source):
@@ -74,12 +74,12 @@ def upgrade(relay, source, path):
 
 
 def tunnel(relay, source):
-    return upgrade(relay, source, "/5/tunnel")
+    return upgrade(relay, source, "/6/tunnel")
 
 
 def join(relay, source):
     """Takes a seat under a new key, and returns the connection and the key."""
-    stream, secret = upgrade(relay, source, "/5/relay"), SigningKey.generate()
+    stream, secret = upgrade(relay, source, "/6/relay"), SigningKey.generate()
     key = bytes(secret.verify_key)
     stream.sendall(frame(key + secret.sign(b"patchswarm relay\0" + read_frame(stream)).signature) + PING)
     read_frame(stream)

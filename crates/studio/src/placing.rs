@@ -48,10 +48,10 @@ pub(crate) fn put(
 ) -> Result<(), Error> {
     ChannelFile::check_name(channel)?;
     ensure_stands(draft, patch)?;
-    let old = draft.channel(channel).cloned().unwrap_or_default();
+    let mut old = draft.channel(channel).cloned().unwrap_or_default();
     // A way back is no release to go back to, and is of use only beside its own.
-    let way_back = old.way_back.filter(|_| old.live == Some(patch));
-    let old = ChannelState { way_back: None, ..old };
+    let mut ways_back = std::mem::take(&mut old.ways_back);
+    ways_back.retain(|_| old.live == Some(patch));
     let stands = |it: &PatchId| *it != patch && draft.withdrawal(*it).is_none();
     let earlier = old.served().filter(stands).filter(|it| (placing.can_serve_too)(*it));
     let mut former = Vec::new();
@@ -63,7 +63,7 @@ pub(crate) fn put(
     let ranks = old.named().chain([patch]).map(|it| rank(draft, it));
     let state = ChannelState {
         live: Some(patch),
-        way_back,
+        ways_back,
         earlier: earlier.take(placing.earlier).collect(),
         former,
         highest_rank: ranks.fold(old.highest_rank, u64::max),

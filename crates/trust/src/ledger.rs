@@ -10,10 +10,13 @@
 //!
 //! A **stop** is a withdrawn release, or a key that is revoked or has handed the game over.
 
+mod channel;
 mod channel_file;
+mod dates;
 mod draft;
 mod entries;
 mod error;
+mod first_format;
 mod history;
 mod keeper;
 mod keys;
@@ -23,13 +26,16 @@ mod releases;
 mod signed;
 mod table;
 
+pub use self::channel::{ChannelState, Cohort, Imported};
 pub use self::channel_file::{ChannelFile, Followed, Hint};
 pub use self::draft::{Copies, Draft};
-pub use self::entries::{ChannelState, Cohort, Imported, OpenPush, Servers};
+pub use self::entries::{OpenPush, Servers};
 pub use self::error::{LISTED_MAX, LedgerError};
 pub use self::history::ChangeId;
 pub use self::keeper::{Keeper, NoReceipt};
-pub use self::keys::{Access, Amnesty, GrantedKey, KeyRole, Keys, NamedStore, RosterOrigin};
+pub use self::keys::{
+    Access, Amnesty, GrantedKey, KeyRole, Keys, NamedStore, Provenance, RosterOrigin,
+};
 pub use self::memory::Memory;
 pub use self::releases::{KeptRelease, ReleaseEntry, WayBack};
 pub use self::signed::{Ledger, LedgerHead, LedgerId, Relation};

@@ -79,8 +79,8 @@ pub use layout::{Layout, LayoutError};
 pub use ledger::{
     Access, Amnesty, ChangeId, ChannelFile, ChannelState, Cohort, Copies, Draft, Followed,
     GrantedKey, Hint, Imported, Keeper, KeptRelease, KeyRole, Keys, LISTED_MAX, Ledger,
-    LedgerError, LedgerHead, LedgerId, Memory, NamedStore, NoReceipt, OpenPush, Relation,
-    ReleaseEntry, RosterOrigin, Servers, WayBack,
+    LedgerError, LedgerHead, LedgerId, Memory, NamedStore, NoReceipt, OpenPush, Provenance,
+    Relation, ReleaseEntry, RosterOrigin, Servers, WayBack,
 };
 pub use listing::{ENTRIES_MAX, Entry, EntryKind, Listing, ListingError, folded};
 pub use log::{LOG_PAGE_LEN, LogId, LogPages, LogPart};

@@ -352,13 +352,18 @@ fn ledger() -> Ledger {
             services: vec!["v".into()],
         }),
         amnesties: [Amnesty { from_ms: 6, until_ms: 7 }].into(),
+        provenance: patchswarm_trust::Provenance {
+            origins_set_by: Some(ChangeId([1; 16])),
+            derived: [(PeerId([4; 32]), PeerId([33; 32]))].into(),
+            ..Default::default()
+        },
     };
     draft.withdraw(patch, Statement::issue(&manifest(), &identity(), withdrawal()));
     let channel = ChannelState {
         live: Some(patch),
         next: Some(PatchId([8; 32])),
         percent: 9,
-        way_back: Some(WayBack { from: PatchId([31; 32]), manifest: PatchId([32; 32]) }),
+        ways_back: vec![WayBack { from: PatchId([31; 32]), manifest: PatchId([32; 32]) }],
         earlier: vec![PatchId([10; 32])],
         former: Vec::new(),
         highest_rank: 11,
@@ -408,6 +413,51 @@ fn ledger_and_channel_files() {
         &[1, 6, 7],
         &[1], set_by,
     ].concat();
+    let provenance = [&[1], set_by, &[0, 0, 1], &[4; 32], &[33; 32]].concat();
+    #[rustfmt::skip]
+    let body = [
+        &game_bytes[..], &keys, &sign(&[b"patchswarm ledger keys\n", &game_bytes, &keys, &provenance]),
+        &provenance,
+        &[27; 16], &[16], set_by,
+        &[1], patch, b"\x01\x02no", &sign(&[b"patchswarm statement\n", patch, b"\x01\x02no"]),
+        b"\x01\x01c", set_by, &[1], patch, &[1], &[8; 32], &[9, 1], &[31; 32], &[32; 32],
+        &[1], &[10; 32], &[0, 11, 12, 29, 1, 13],
+        &[1], &[14; 8], &[1], &[15; 24], &[16],
+        &[1], patch, set_by, b"\x01v", &[17], &[18; 32], &[19, 0, 1], &[20; 32], &[21; 32], &[1], &[30; 32],
+        &[1], patch, set_by, b"\x01\x03b:2\0\x01\0\x03a:1\0\0",
+        &[1], patch, set_by, &[1, 22, 23],
+        &[1], patch, set_by, &[24; 32], &[25],
+        &[1], set_by, set_by, b"\x01w", &[0, 26],
+        &[1, 0], &identity().id().0, &[28],
+    ].concat();
+    let digest = derive::<32>("ledger file", &[b"patchswarm ledger 2\n", &body]);
+    let signed = [b"patchswarm ledger 2\n", &body[..], &sign(&[b"patchswarm ledger\n", &digest])];
+    assert_eq!(ledger().to_bytes(), [&signed.concat()[..], &[0]].concat());
+    assert_eq!(ledger().id().0, digest[..16]);
+    assert_eq!(game().id().0, derive::<32>("game id", &[&first, b"g"]));
+
+    let renewal = sign(&[b"patchswarm ledger renewal\n", &digest, &[29]]);
+    let renewed = [&signed.concat()[..], &[1, 29], &renewal].concat();
+    let hints = vec![Hint { patch: manifest().id(), location: "m".into() }];
+    let channel = ChannelFile { ledger: ledger().renewed(&identity(), 29).unwrap(), hints };
+    let file = [b"patchswarm channel 3\n", &wire(&renewed)[..], &[1], patch, b"\x01m"];
+    assert_eq!(channel.to_bytes().unwrap(), file.concat());
+}
+
+#[test]
+fn a_ledger_of_the_first_format_is_read_and_followed() {
+    let ((first, handovers), patch, set_by) = (owners(), &manifest().id().0[..], &[1; 16][..]);
+    let game_bytes = [&first[..], b"\x01g", &handovers].concat();
+    #[rustfmt::skip]
+    let keys = [
+        &[1][..], &[2; 32], b"\x01n\x01",
+        &[1], &[3; 32],
+        &[1], &[4; 32], b"\x01\x03a:1",
+        &[1], &[5; 32],
+        b"\x01\x01s\x01u\x01\x01d\x01\x01\x01v",
+        &[1, 6, 7],
+        &[1], set_by,
+    ].concat();
     #[rustfmt::skip]
     let body = [
         &game_bytes[..], &keys, &sign(&[b"patchswarm ledger keys\n", &game_bytes, &keys]),
@@ -424,17 +474,17 @@ fn ledger_and_channel_files() {
         &identity().id().0, &[28],
     ].concat();
     let digest = derive::<32>("ledger body", &[&body]);
-    let signed = [b"patchswarm ledger 1\n", &body[..], &sign(&[b"patchswarm ledger\n", &digest])];
-    assert_eq!(ledger().to_bytes(), [&signed.concat()[..], &[0]].concat());
-    assert_eq!(ledger().id().0, digest[..16]);
-    assert_eq!(game().id().0, derive::<32>("game id", &[&first, b"g"]));
+    let signature = sign(&[b"patchswarm ledger\n", &digest]);
+    let file = [b"patchswarm ledger 1\n", &body[..], &signature, &[0]].concat();
+    let (stored, today) = (Ledger::from_bytes(&file).unwrap(), ledger());
+    assert_eq!((stored.to_bytes(), &stored.id().0[..]), (file, &digest[..16]));
+    assert_eq!(*stored.keys(), Keys { provenance: Default::default(), ..today.keys().clone() });
+    assert!(stored.channels().eq(today.channels()) && stored.releases().eq(today.releases()));
+    assert!(stored.open_pushes().eq(today.open_pushes()));
 
-    let renewal = sign(&[b"patchswarm ledger renewal\n", &digest, &[29]]);
-    let renewed = [&signed.concat()[..], &[1, 29], &renewal].concat();
-    let hints = vec![Hint { patch: manifest().id(), location: "m".into() }];
-    let channel = ChannelFile { ledger: ledger().renewed(&identity(), 29).unwrap(), hints };
-    let file = [b"patchswarm channel 3\n", &wire(&renewed)[..], &[1], patch, b"\x01m"];
-    assert_eq!(channel.to_bytes().unwrap(), file.concat());
+    let next = Draft::after(&stored, ChangeId([34; 16])).sign(&identity(), 35).unwrap();
+    let next = Ledger::from_bytes(&next.to_bytes()).unwrap();
+    assert!(next.to_bytes().starts_with(b"patchswarm ledger 2\n") && next.repeats(&stored));
 }
 
 #[test]

@@ -180,5 +180,5 @@ fn a_way_back_to_another_build_is_not_offered() {
     game.overwrite("ledger", &draft.sign(&key, 0).unwrap().to_bytes());
 
     game.succeed("promote 1.0 --to live");
-    assert_eq!(ledger(&game).channel("live.channel").unwrap().way_back, None);
+    assert_eq!(ledger(&game).channel("live.channel").unwrap().ways_back, []);
 }

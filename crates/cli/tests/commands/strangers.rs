@@ -9,9 +9,9 @@ use crate::harness::Launch;
 /// What a caller sends before it goes idle: nothing, half a request, or a whole upgrade.
 const OPENINGS: [&str; 4] = [
     "",
-    "GET /5/relay HTTP/1.1\r\n",
-    "GET /5/relay HTTP/1.1\r\nHost: origin\r\nConnection: Upgrade\r\nUpgrade: patchswarm/5\r\n\r\n",
-    "GET /5/tunnel HTTP/1.1\r\nHost: origin\r\nConnection: Upgrade\r\nUpgrade: patchswarm/5\r\n\r\n",
+    "GET /6/relay HTTP/1.1\r\n",
+    "GET /6/relay HTTP/1.1\r\nHost: origin\r\nConnection: Upgrade\r\nUpgrade: patchswarm/6\r\n\r\n",
+    "GET /6/tunnel HTTP/1.1\r\nHost: origin\r\nConnection: Upgrade\r\nUpgrade: patchswarm/6\r\n\r\n",
 ];
 
 /// A folder's files are opened as they are needed, so serving one takes descriptors.

@@ -9,7 +9,7 @@ use super::version_two::{self, INITIAL, QUIC_1};
 use crate::{cookies::Cookie, wire::DATAGRAM_MAX};
 
 /// The version of the wire protocol.
-pub const VERSION: u16 = 5;
+pub const VERSION: u16 = 6;
 /// The header's version is these two bytes, and then [`VERSION`].
 const VERSION_FIELD: u32 = u32::from_be_bytes(*b"ps\0\0") | VERSION as u32;
 /// In place of a version, it marks the answer to a datagram whose version is unknown.

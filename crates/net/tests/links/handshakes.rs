@@ -298,7 +298,7 @@ async fn peers_of_two_versions_tell_each_other_so() {
     call.resize(PADDED_LEN, 0);
     other.send_to(&call, peer.network.local_addr()).await.unwrap();
     let len = other.recv(&mut buffer).await.unwrap();
-    assert_eq!(&buffer[..len], b"\xc0\0\0\0\0\x03own\x02idps\0\x05");
+    assert_eq!(&buffer[..len], b"\xc0\0\0\0\0\x03own\x02idps\0\x06");
 
     let at = other.local_addr().unwrap();
     tokio::spawn(async move {

@@ -72,7 +72,7 @@ async fn udp_is_blamed_neither_for_a_cut_that_has_healed_nor_for_a_busy_origin()
 async fn an_origin_of_another_version_is_known_by_tcp_too() {
     let answer =
         |version| &*format!("Server: patchswarm/{version}\r\n\r\n{}", "ab".repeat(32)).leak();
-    let found = tokio::join!(probe(60_000, 0, answer(5)), probe(60_000, 0, answer(51)));
+    let found = tokio::join!(probe(60_000, 0, answer(6)), probe(60_000, 0, answer(61)));
     assert_eq!(found, (Found::TcpOnly, Found::OtherVersion));
 }
 
@@ -101,7 +101,7 @@ async fn no_mutated_answer_about_a_relays_owner_causes_a_panic() {
     let player = Peer::start(Config { relays: vec![at.to_string()], links_max: 256, ..config(1) });
     let (player, owner) = (player.await.network, [2; 32]);
     let answer = format!(
-        "HTTP/1.1 200 OK\r\nServer: patchswarm/5\r\nRetry-After: 3\r\n\r\n{}",
+        "HTTP/1.1 200 OK\r\nServer: patchswarm/6\r\nRetry-After: 3\r\n\r\n{}",
         hex::encode(owner)
     );
     tokio::spawn(async move {

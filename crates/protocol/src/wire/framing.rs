@@ -74,7 +74,7 @@ impl Lane {
 }
 
 /// Begins each [`alpn`]. A message that a peer cannot read costs its sender the link, so any new one needs a new number.
-pub const PROTOCOL: &[u8] = b"patchswarm/5/";
+pub const PROTOCOL: &[u8] = b"patchswarm/6/";
 
 /// Names the protocol and the patch in the handshake, so that peers of another never link.
 pub fn alpn(manifest: &Manifest) -> Vec<u8> {

@@ -110,11 +110,7 @@ impl Prune {
                 .filter(|it| it.1.left_ms.is_some_and(|it| !is_older(it, self.grace)))
                 .map(|it| it.0),
         );
-        kept.extend(
-            draft
-                .channels()
-                .flat_map(|(_, it)| it.served().chain(it.way_back.map(|it| it.manifest))),
-        );
+        kept.extend(draft.channels().flat_map(|(_, it)| it.served()));
         kept.extend(draft.open_pushes().filter_map(|it| it.1.base));
 
         for (id, entry) in all {

@@ -30,7 +30,7 @@ pub(super) fn destinations(ledger: &Ledger, file: &str, number: u64) -> Vec<Patc
 pub(super) fn note(draft: &mut Draft, to: PatchId, way: WayBack) {
     let Some(mut entry) = draft.release(to).map(|it| it.to_entry()) else { return };
     entry.ways_back.insert(0, way);
-    let is_offered = |way| draft.channels().any(|(_, it)| it.way_back == Some(way));
+    let is_offered = |way| draft.channels().any(|(_, it)| it.ways_back.contains(&way));
     let later = entry.ways_back.split_off(KEPT_MAX.min(entry.ways_back.len()));
     entry.ways_back.extend(later.into_iter().filter(|it| is_offered(*it)));
     draft.set_release(to, entry);
@@ -53,7 +53,7 @@ pub(super) fn offer(
     let (live, to) = (state.live?, draft.release(state.live?)?.to_entry());
     let mut left = [state.next, before.live, before.next].into_iter().flatten();
     let way = left.find_map(|from| to.ways_back.iter().find(|it| it.from == from))?;
-    if state.way_back == Some(*way) || draft.withdrawal(way.manifest).is_some() {
+    if state.ways_back.contains(way) || draft.withdrawal(way.manifest).is_some() {
         return None;
     }
     // Players get back without it too.
@@ -67,7 +67,7 @@ pub(super) fn offer(
     let entry = ReleaseEntry::new(version, to.number, manifest.publisher(), to.added_ms);
     draft.set_release(way.manifest, ReleaseEntry { predecessors: vec![live], ..entry });
     roster::apply_to(draft, &manifest);
-    draft.set_channel(file, ChannelState { way_back: Some(*way), ..state });
+    draft.set_channel(file, ChannelState { ways_back: vec![*way], ..state });
     Some(())
 }
 

@@ -1,16 +1,18 @@
 //! The next ledger: all the copies that a command has found, folded into one, and the command's change.
 
+mod entries;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::entries::{ChannelState, Entries, OpenPush, Servers};
-use super::error::{LISTED_MAX, LedgerError};
+use super::dates::EarlierDates;
+use super::entries::Entries;
+use super::error::LedgerError;
 use super::history::{ChangeId, History};
 use super::keys::{Amnesty, KeyRole, Keys};
-use super::releases::{KeptRelease, ReleaseEntry};
 use super::signed::{Body, Ledger, SignedKeys};
 use super::table::{Branches, Side};
-use crate::{Deadline, Game, Identity, PatchId, PeerId, Statement, Unlocking};
+use crate::{Game, Identity, PatchId, PeerId, Statement};
 
 /// What a command has found of a game's ledger.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +40,7 @@ pub struct Draft {
     keys_version: u64,
     withdrawals: BTreeMap<PatchId, Statement>,
     entries: Entries,
+    earlier_dates: EarlierDates,
     /// The latest signature of any copy so far.
     signed_ms: u64,
     /// The latest signature or renewal of any copy. A signer whose clock is behind goes by this, so that
@@ -62,6 +65,7 @@ impl Draft {
             keys_version: 0,
             withdrawals: BTreeMap::new(),
             entries: Entries::default(),
+            earlier_dates: EarlierDates::default(),
             signed_ms: 0,
             renewed_ms: 0,
             amnesty_from_ms: None,
@@ -126,6 +130,7 @@ impl Draft {
             let are_they_later = branches.are_they_later;
             self.fold_keys(&theirs.keys, side, are_they_later);
             self.signed_ms = self.signed_ms.max(theirs.signed_ms);
+            self.earlier_dates.add(&theirs.earlier_dates, theirs.signed_ms);
         }
         // An earlier ledger's time may have been cleared since.
         if !self.history.contains(&theirs.change) || self.history.len() == ledger.change_count() {
@@ -205,9 +210,17 @@ impl Draft {
             }
             None => return Err(LedgerError::NeedsOwner),
         };
-        let key = signer.id();
-        let body =
-            Body { game, keys, change, history, withdrawals, entries, signer: key, signed_ms };
+        let body = Body {
+            game,
+            keys,
+            change,
+            history,
+            withdrawals,
+            entries,
+            earlier_dates: self.earlier_dates.kept_at(signed_ms),
+            signer: signer.id(),
+            signed_ms,
+        };
         Ledger::sign(body, signer)
     }
 
@@ -222,35 +235,6 @@ impl Draft {
         });
         for (patch, withdrawal) in Vec::from_iter(withdrawals) {
             self.withdraw(patch, withdrawal);
-        }
-    }
-
-    /// Ends each rollout of a withdrawn release, so that its players get the live one, and drops each withdrawn way back.
-    fn leave_the_withdrawn(&mut self) {
-        let stands = |patch: &PatchId| self.withdrawal(*patch).is_none();
-        let changed = self.channels().filter_map(|(name, old)| {
-            let mut state = old.clone();
-            state.way_back.take_if(|it| !stands(&it.manifest));
-            if let Some(next) = state.next.take_if(|it| !stands(it)) {
-                state.percent = 0;
-                state.former.insert(0, next);
-                state.former.truncate(LISTED_MAX);
-            }
-            (state != *old).then(|| (name.to_owned(), state))
-        });
-        for (name, state) in Vec::from_iter(changed) {
-            self.set_channel(&name, state);
-        }
-    }
-
-    /// Keeps [`ReleaseEntry::left_ms`] true.
-    fn note_departures(&mut self, now_ms: u64) {
-        let named = BTreeSet::from_iter(self.channels().flat_map(|(_, it)| it.named()));
-        let outdated =
-            self.releases().filter(|(id, it)| named.contains(id) == it.left_ms.is_some());
-        for (patch, entry) in Vec::from_iter(outdated.map(|(patch, it)| (patch, it.to_entry()))) {
-            let left_ms = entry.left_ms.is_none().then_some(now_ms);
-            self.set_release(patch, ReleaseEntry { left_ms, ..entry });
         }
     }
 
@@ -375,116 +359,5 @@ impl Draft {
             self.withdraw(patch, withdrawal.clone());
         }
         self.withdrawal(patch).is_some()
-    }
-
-    /// See [`Ledger::channel`].
-    pub fn channel(&self, name: &str) -> Option<&ChannelState> {
-        self.entries.channels.get(name)
-    }
-
-    /// See [`Ledger::channels`].
-    pub fn channels(&self) -> impl Iterator<Item = (&str, &ChannelState)> {
-        self.entries.channels.iter().map(|(name, state)| (name.as_str(), state))
-    }
-
-    /// Begins or changes a channel. It then no longer counts as imported.
-    pub fn set_channel(&mut self, name: &str, state: ChannelState) {
-        let state = ChannelState { imported: None, ..state };
-        self.entries.channels.set(name.into(), state, self.change);
-    }
-
-    /// Enters a channel from before ledgers, whose `state` must say what it was
-    /// [`imported`](ChannelState::imported) from. A higher serial or any promotion outranks it.
-    pub fn import_channel(&mut self, name: &str, state: ChannelState) {
-        let state = self.channel(name).map_or(state.clone(), |ours| ours.reconciled(&state));
-        if self.channel(name) != Some(&state) {
-            self.entries.channels.set(name.into(), state, self.change);
-        }
-    }
-
-    /// See [`Ledger::release`].
-    pub fn release(&self, patch: PatchId) -> Option<KeptRelease<'_>> {
-        self.entries.releases.get(patch)
-    }
-
-    /// See [`Ledger::releases`].
-    pub fn releases(&self) -> impl Iterator<Item = (PatchId, KeptRelease<'_>)> {
-        self.entries.releases.iter()
-    }
-
-    /// Keeps a release. One that a granted or a retired key has signed counts only while it is kept.
-    pub fn set_release(&mut self, patch: PatchId, entry: ReleaseEntry) {
-        self.entries.releases.set(patch, &entry, self.change);
-    }
-
-    /// Notes that the kept release `new` has the build of `old`, signed again.
-    pub fn note_reissue(&mut self, old: PatchId, new: PatchId) {
-        let mut predecessors =
-            self.release(old).map_or_else(Vec::new, |it| it.predecessors().collect());
-        predecessors.push(old);
-        if let Some(entry) = self.release(new).map(KeptRelease::to_entry) {
-            self.set_release(new, ReleaseEntry { predecessors, ..entry });
-        }
-    }
-
-    /// Forgets a release and its amendments. Its withdrawal stays.
-    pub fn remove_release(&mut self, patch: PatchId) {
-        self.entries.releases.remove(patch);
-        self.entries.servers.remove(&patch);
-        self.entries.deadlines.remove(&patch);
-        self.entries.unlocks.remove(&patch);
-    }
-
-    /// See [`Ledger::servers`].
-    pub fn servers(&self, patch: PatchId) -> Option<&Servers> {
-        self.entries.servers.get(&patch)
-    }
-
-    /// Replaces the servers of one release.
-    pub fn set_servers(&mut self, patch: PatchId, servers: Servers) {
-        self.import_servers(patch, Servers { imported: None, ..servers });
-    }
-
-    pub(crate) fn import_servers(&mut self, patch: PatchId, servers: Servers) {
-        self.entries.servers.set(patch, servers, self.change);
-    }
-
-    /// See [`Ledger::deadline`].
-    pub fn deadline(&self, patch: PatchId) -> Option<Option<Deadline>> {
-        self.entries.deadlines.get(&patch).copied()
-    }
-
-    /// Replaces or ends the deadline of one release.
-    pub fn set_deadline(&mut self, patch: PatchId, deadline: Option<Deadline>) {
-        self.entries.deadlines.set(patch, deadline, self.change);
-    }
-
-    /// See [`Ledger::unlock`].
-    pub fn unlock(&self, patch: PatchId) -> Option<Unlocking> {
-        self.entries.unlocks.get(&patch).copied()
-    }
-
-    /// Gives out the key of a sealed release. The time of its first unlock stays.
-    pub fn set_unlock(&mut self, patch: PatchId, unlocking: Unlocking) {
-        if self.unlock(patch).is_none_or(|first| first.key != unlocking.key) {
-            self.entries.unlocks.set(patch, unlocking, self.change);
-        }
-    }
-
-    /// See [`Ledger::open_pushes`].
-    pub fn open_pushes(&self) -> impl Iterator<Item = (ChangeId, &OpenPush)> {
-        self.entries.pushes.iter().map(|(push, entry)| (*push, entry))
-    }
-
-    /// Enters a push under this draft's change, which then names it.
-    pub fn open_push(&mut self, push: OpenPush) {
-        self.entries.pushes.set(self.change, push, self.change);
-    }
-
-    /// Ends a push. Returns whether it was still entered.
-    pub fn close_push(&mut self, push: ChangeId) -> bool {
-        let was_open = self.entries.pushes.get(&push).is_some();
-        self.entries.pushes.remove(&push);
-        was_open
     }
 }

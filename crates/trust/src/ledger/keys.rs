@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::error::{GRANTS_MAX, LedgerError, check_count, check_name, check_text};
+use super::history::ChangeId;
 use crate::{ORIGINS_MAX, Origin, PeerId, TermsError};
 
 /// A game's keys, origins and store.
@@ -22,6 +23,22 @@ pub struct Keys {
     pub store: Option<NamedStore>,
     /// Never shrinks.
     pub amnesties: BTreeSet<Amnesty>,
+    /// Lies apart from the rest in the file, since the first format lacks it.
+    #[serde(skip)]
+    pub provenance: Provenance,
+}
+
+/// Where the parts of a game's [`Keys`] have come from. All is empty in keys of the first format.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provenance {
+    /// The change that set the roster. `None` stands for the one that set all the keys.
+    pub origins_set_by: Option<ChangeId>,
+    /// The same for the admission key.
+    pub admission_set_by: Option<ChangeId>,
+    /// The same for the store's addresses.
+    pub store_set_by: Option<ChangeId>,
+    /// The origins' keys that a thief of an owner's key may be able to work out, each with that owner.
+    pub derived: BTreeMap<PeerId, PeerId>,
 }
 
 /// What the owner has granted to one key.

@@ -7,17 +7,20 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::entries::{ChannelState, Entries, OpenPush, Servers};
+use super::channel::ChannelState;
+use super::dates::EarlierDates;
+use super::entries::{Entries, OpenPush, Servers};
 use super::error::LedgerError;
+use super::first_format;
 use super::history::{ChangeId, History};
-use super::keys::{KeyRole, Keys};
+use super::keys::{KeyRole, Keys, Provenance};
 use super::reader::{Reader, append};
 use super::releases::KeptRelease;
 use crate::domain::{Derive, GamePart, Message};
 use crate::{Deadline, Digest, Game, Identity, PatchId, PeerId, Signature, Statement, Unlocking};
 
 /// The first bytes of a ledger's file, and those that every version of it will have.
-const FILE_LABEL: &[u8] = b"patchswarm ledger 1\n";
+const FILE_LABEL: &[u8] = b"patchswarm ledger 2\n";
 const ANY_VERSION: &[u8] = b"patchswarm ledger ";
 
 /// See [`recent`]. A player meets its own ledger, the channel's, and those beside the manifest and the objects.
@@ -87,6 +90,7 @@ pub(super) struct Body {
     pub(super) history: History,
     pub(super) withdrawals: BTreeMap<PatchId, Statement>,
     pub(super) entries: Entries,
+    pub(super) earlier_dates: EarlierDates,
     pub(super) signer: PeerId,
     pub(super) signed_ms: u64,
 }
@@ -125,8 +129,12 @@ impl Checked {
         }
         let file = share();
         let mut reader = Reader::at(&file, FILE_LABEL.len());
-        let body = Body::read(&mut reader)?;
-        let hash = body_hash(&reader.since(FILE_LABEL.len()));
+        let (body, hash) = match file.starts_with(FILE_LABEL) {
+            true => (Body::read(&mut reader)?, labelled_hash(&reader.since(0))),
+            false => {
+                (first_format::read_body(&mut reader)?, body_hash(&reader.since(FILE_LABEL.len())))
+            }
+        };
         let signature = reader.value()?;
         let is_signed = body.signer.verify(&Message::game(GamePart::Ledger, &hash), &signature);
         if is_signed.is_err() || !body.game.is_valid() || !body.keys.is_signed(&body.game) {
@@ -170,7 +178,7 @@ impl Ledger {
     }
 
     fn read(bytes: &[u8], share: impl FnOnce() -> Bytes) -> Result<Self, LedgerError> {
-        if !bytes.starts_with(FILE_LABEL) {
+        if !bytes.starts_with(FILE_LABEL) && !bytes.starts_with(first_format::FILE_LABEL) {
             let is_newer = Self::looks_like_file(bytes) && bytes.len() > FILE_LABEL.len();
             return Err(if is_newer { LedgerError::Newer } else { LedgerError::Malformed });
         } else if bytes.len() > Self::LEN_MAX {
@@ -197,7 +205,7 @@ impl Ledger {
         let mut file = Vec::with_capacity(long_parts + SHORT_PARTS_LEN);
         file.extend_from_slice(FILE_LABEL);
         body.write(&mut file);
-        let hash = body_hash(&file[FILE_LABEL.len()..]);
+        let hash = labelled_hash(&file);
         append(&mut file, &signer.sign(&Message::game(GamePart::Ledger, &hash)));
         let (signed_len, renewal) = (file.len(), None);
         // A renewal must still fit.
@@ -284,6 +292,12 @@ impl Ledger {
     /// The Unix time of the signature, in milliseconds, by the signer's clock.
     pub fn signed_ms(&self) -> u64 {
         self.body().signed_ms
+    }
+
+    /// The date of the ledger that was in force at this Unix time, or an earlier one. It is 0 if none is known.
+    pub fn date_at(&self, unix_ms: u64) -> u64 {
+        let signed_ms = self.signed_ms();
+        if signed_ms <= unix_ms { signed_ms } else { self.body().earlier_dates.at(unix_ms) }
     }
 
     /// How many changes have led to this ledger, its own included.
@@ -435,17 +449,29 @@ impl Ledger {
 
 impl Body {
     fn read(reader: &mut Reader) -> Result<Self, LedgerError> {
-        let (game, keys, change) = reader.value()?;
-        let (history, withdrawals) = (History::read(reader)?, reader.value()?);
-        let (entries, (signer, signed_ms)) = (Entries::read(reader)?, reader.value()?);
-        Ok(Self { game, keys, change, history, withdrawals, entries, signer, signed_ms })
+        let (game, mut keys): (_, SignedKeys) = reader.value()?;
+        keys.keys.provenance = reader.value()?;
+        let (change, history) = (reader.value()?, History::read(reader)?);
+        let (withdrawals, entries) = (reader.value()?, Entries::read(reader)?);
+        let (earlier_dates, signer, signed_ms) = reader.value()?;
+        Ok(Self {
+            game,
+            keys,
+            change,
+            history,
+            withdrawals,
+            entries,
+            earlier_dates,
+            signer,
+            signed_ms,
+        })
     }
 
     fn write(&self, file: &mut Vec<u8>) {
-        let Self { game, keys, change, history, withdrawals, entries, signer, signed_ms } = self;
-        append(file, &(game, keys, change, history, withdrawals));
-        entries.write(file);
-        append(file, &(signer, signed_ms));
+        append(file, &(&self.game, &self.keys, &self.keys.keys.provenance));
+        append(file, &(self.change, &self.history, &self.withdrawals));
+        self.entries.write(file);
+        append(file, &(&self.earlier_dates, self.signer, self.signed_ms));
     }
 
     fn len_max(&self) -> usize {
@@ -466,6 +492,7 @@ impl Body {
             return Err(LedgerError::Malformed);
         }
         self.keys.keys.check()?;
+        self.earlier_dates.check()?;
         self.entries.check()
     }
 }
@@ -487,13 +514,24 @@ impl SignedKeys {
     }
 
     /// The message covers the handovers too, so that nobody can strip one off or put one before them.
+    /// An empty provenance adds nothing to it, so a granted key can carry over keys that were signed in the first format.
     fn message(&self, game: &Game) -> Message {
-        Message::game(GamePart::Keys, &(game, &self.keys, self.version, self.set_by))
+        let first = (game, &self.keys, self.version, self.set_by);
+        match self.keys.provenance == Provenance::default() {
+            true => Message::game(GamePart::Keys, &first),
+            false => Message::game(GamePart::Keys, &(first, &self.keys.provenance)),
+        }
     }
 }
 
+/// The first format's signature leaves the label out.
 fn body_hash(body: &[u8]) -> Digest {
     Digest(Derive::LedgerBody.hash(&[body]))
+}
+
+/// With the label, so that nobody can have a signed body read in another format.
+fn labelled_hash(label_and_body: &[u8]) -> Digest {
+    Digest(Derive::LedgerFile.hash(&[label_and_body]))
 }
 
 pub(super) fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), LedgerError> {

@@ -72,6 +72,12 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
         self.0.iter().map(|(key, _, value)| (key, value))
     }
 
+    /// The same entries, with each value converted.
+    pub(super) fn map<W>(&self, convert: impl Fn(V) -> W) -> Table<K, W> {
+        let converted = self.0.iter().cloned().map(|(key, set_by, it)| (key, set_by, convert(it)));
+        Table(Vec::from_iter(converted).into())
+    }
+
     /// The entries that were set by a change which is not among the `seen` ones.
     pub(super) fn unseen(&self, seen: &History) -> impl Iterator<Item = (&K, &V)> {
         let unseen = self.0.iter().filter(|(_, set_by, _)| !seen.contains(set_by));

@@ -11,14 +11,14 @@ import time
 from contextlib import suppress
 
 PORT = 7400
-UPGRADE = "GET /5/{} HTTP/1.1\r\nHost: {}:7400\r\nConnection: Upgrade\r\nUpgrade: patchswarm/5\r\n\r\n"
+UPGRADE = "GET /6/{} HTTP/1.1\r\nHost: {}:7400\r\nConnection: Upgrade\r\nUpgrade: patchswarm/6\r\n\r\n"
 TARGETS = b"/<", b"http://", b"a/b", b"*", b"/relay?%", b"/" + b"x" * 9000, b"/\xff\xfe", b"//", b""
 PING, UNFINISHED = bytes(2), (1504).to_bytes(2, "big") + bytes(1000)
 
 
 def datagram(rng):
     """Noise, behind the first bytes of a NAT's signal, a handshake, a packet or anything else."""
-    head = rng.choice([bytes([0x0B, rng.randrange(12)]), b"\xc0ps\0\x05\x08", b"\xc3\0\0\0\x01\x08", bytes([rng.randrange(64)]), b""])
+    head = rng.choice([bytes([0x0B, rng.randrange(12)]), b"\xc0ps\0\x06\x08", b"\xc3\0\0\0\x01\x08", bytes([rng.randrange(64)]), b""])
     return (head + rng.randbytes(1200))[: rng.choice([0, 1, 2, 48, 48, 96, 96, 160, rng.randrange(1200), 1200])]
 
 

@@ -75,7 +75,7 @@ async fn no_answer_from_a_relay_fills_its_client() {
 async fn no_mutated_answer_or_frame_makes_a_relays_client_panic() {
     let (mut rng, greeting) = (StdRng::seed_from_u64(1), raw::greeting(&key(9)));
     let player = Peer::start(config(1)).await.network.id();
-    let call = [&b"\xc0ps\0\x05\x08a number\0\0a cookie\0\x09"[..], &[0x16; 9]].concat();
+    let call = [&b"\xc0ps\0\x06\x08a number\0\0a cookie\0\x09"[..], &[0x16; 9]].concat();
     let datagrams = [call, vec![0x20; 40], raw::probe(player), Vec::new()];
     let frames = [datagrams.map(|it| frame(&[&key(0), &it])).concat(), PING.into()].concat();
     let mut spoil = || match rng.random_bool(0.3) {
@@ -112,7 +112,7 @@ async fn a_relay_that_names_ever_new_senders_cannot_fill_its_client() {
     let attack = move || {
         raw::lure(&signals);
         let mut client = raw::welcome(&relay);
-        let call = || [&b"\xc0ps\0\x05\x08"[..], &rand::random::<[u8; 8]>(), &[0; 12]].concat();
+        let call = || [&b"\xc0ps\0\x06\x08"[..], &rand::random::<[u8; 8]>(), &[0; 12]].concat();
         for _ in 0..1_000 {
             let frames = (0..200).flat_map(|_| frame(&[&rand::random::<[u8; 32]>(), &call()]));
             client.write_all(&frames.chain(probe.clone()).collect::<Vec<_>>()).unwrap();

@@ -13,12 +13,12 @@ pub(super) const PING: [u8; 2] = [0; 2];
 /// The signal that answers a [`probe`].
 pub(super) const ECHO: [u8; 10] = *b"\x0b\x05a nonce.";
 pub(super) const SWITCHING: &[u8] =
-    b"HTTP/1.1 101 Switching Protocols\r\nUpgrade: patchswarm/5\r\n\r\n";
+    b"HTTP/1.1 101 Switching Protocols\r\nUpgrade: patchswarm/6\r\n\r\n";
 
 /// The `kind` is `relay` or `tunnel`.
 pub(super) fn request(kind: &str) -> String {
     format!(
-        "GET /5/{kind} HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: patchswarm/5\r\n\r\n"
+        "GET /6/{kind} HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: patchswarm/6\r\n\r\n"
     )
 }
 

@@ -30,7 +30,7 @@ async fn no_request_line_makes_a_relay_panic() {
     let (before, origin) = (panics(), origin_that(|_| true).await);
     let relay = origin.network.local_addr();
     for line in ["GET /ping", "GET /<", "GET a/b", "GET http://", "GET /\u{e9}`", "# /relay"] {
-        let request = raw::request("relay").replace("GET /5/relay", line);
+        let request = raw::request("relay").replace("GET /6/relay", line);
         spawn_blocking(move || say(raw::open(relay), request.as_bytes())).await.unwrap();
         assert_eq!(panics(), before, "{line}");
     }
@@ -42,7 +42,7 @@ async fn no_mutated_request_proof_or_frame_makes_a_relay_panic() {
     let (relay, owner) = (origin.network.local_addr(), origin.network.id());
     let attack = move || {
         let rng = &mut StdRng::seed_from_u64(1);
-        let call = [&b"\xc0ps\0\x05\x08a number\0\0a cookie\0\x09"[..], &[0x16; 9]].concat();
+        let call = [&b"\xc0ps\0\x06\x08a number\0\0a cookie\0\x09"[..], &[0x16; 9]].concat();
         let datagrams = [call, vec![0x20; 40], raw::probe(owner)];
         let frames = |key: &[u8]| {
             [datagrams.each_ref().map(|it| frame(&[key, it])).concat(), PING.into()].concat()
