@@ -1,60 +1,74 @@
 //! A store that is an S3 bucket. A swap is a PUT with `If-Match` or `If-None-Match`.
 
-use std::error::Error as _;
-use std::time::Duration;
+mod clients;
+mod http;
+mod reply;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::{HttpError, HttpErrorKind};
+
+use object_store::aws::AmazonS3;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
-    Attribute, Attributes, BackoffConfig, Certificate, ClientOptions, GetOptions, GetRange,
-    ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions, RetryConfig, RetryError,
-    UpdateVersion,
+    Attribute, Attributes, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
+    PutOptions, UpdateVersion,
 };
-use patchswarm_runtime::files;
 
-use crate::credentials::{Access, Credentials, variable};
+use self::clients::Clients;
+use self::reply::{Refusal, if_present};
+use crate::credentials::Access;
 use crate::{Backend, END_LEN, Error, FILE_LEN_MAX, Polled, Stored, Version};
 
-/// For the ledger and its copies, so that a store that hangs is soon reported.
-const SMALL_REQUEST_MAX: Duration = Duration::from_secs(20);
+/// A bucket that has never answered is tried for this long in all. It may be misnamed, and `withdraw` must soon
+/// turn to the origins.
+const FIRST_PATIENCE: Duration = Duration::from_secs(3);
 
-/// Enough for eight of the largest objects at once on a line of 2 Mbit/s.
-const LARGE_REQUEST_MAX: Duration = Duration::from_secs(600);
+/// Otherwise a request is sent again for this long after its first failure. Somebody waits for a small one, whereas
+/// a large one may be among the hundred thousand of a push.
+const SMALL_PATIENCE: Duration = Duration::from_secs(15);
+const LARGE_PATIENCE: Duration = Duration::from_secs(120);
 
-/// A server that refuses a swap may close the connection with the body unread, and so reset it. The library does
-/// not repeat a conditional write then, though the condition makes that safe.
-const SWAP_REPEATS_MAX: usize = 8;
+/// The pause before a repeat is random, and its limit doubles from the first of these to the second.
+const PAUSE_FIRST: Duration = Duration::from_millis(50);
+const PAUSE_MAX: Duration = Duration::from_secs(2);
 
-/// Caches must ask again for a file that changes, and may keep the others for a year.
+/// Caches may keep an object for a year. They must ask again for anything else, even a manifest, which `prune` deletes.
 const CHANGING: &str = "no-cache";
 const IMMUTABLE: &str = "public, max-age=31536000, immutable";
 
-/// How a container is told where its role's credentials are.
-const CONTAINER_VARIABLES: [(&str, AmazonS3ConfigKey); 3] = [
-    ("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", AmazonS3ConfigKey::ContainerCredentialsRelativeUri),
-    ("AWS_CONTAINER_CREDENTIALS_FULL_URI", AmazonS3ConfigKey::ContainerCredentialsFullUri),
-    ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", AmazonS3ConfigKey::ContainerAuthorizationTokenFile),
-];
+/// Reads the environment and the AWS files.
+type FindAccess = Box<dyn Fn() -> Result<Access, Error> + Send + Sync>;
 
 pub(crate) struct Bucket {
-    small: AmazonS3,
-    large: AmazonS3,
+    clients: Mutex<Arc<Clients>>,
+    has_answered: AtomicBool,
+    find_access: FindAccess,
     bucket: String,
     prefix: String,
     runtime: tokio::runtime::Runtime,
 }
 
+/// Chooses a request's client and patience.
+#[derive(Clone, Copy)]
+enum Size {
+    Small,
+    Large,
+}
+
 impl Bucket {
-    pub(crate) fn open(bucket: &str, prefix: &str, access: &Access) -> Result<Self, Error> {
+    pub(crate) fn open(bucket: &str, prefix: &str, find_access: FindAccess) -> Result<Self, Error> {
+        let access = find_access()?;
         install_tls();
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(2).enable_all().build();
         Ok(Self {
-            small: client(bucket, access, SMALL_REQUEST_MAX)?,
-            large: client(bucket, access, LARGE_REQUEST_MAX)?,
+            clients: Mutex::new(Clients::new(bucket, access)?.into()),
+            has_answered: AtomicBool::new(false),
+            find_access,
             bucket: bucket.into(),
             prefix: prefix.into(),
             runtime: runtime.map_err(patchswarm_runtime::Error::System)?,
@@ -69,74 +83,82 @@ impl Bucket {
         format!("s3://{}/{path}", self.bucket)
     }
 
-    fn get(&self, client: &AmazonS3, name: &str, known: Option<&Version>) -> Result<Polled, Error> {
-        let path = self.path(name)?;
-        let options = GetOptions { if_none_match: known.map(tag_of), ..GetOptions::default() };
-        let found = match self.runtime.block_on(client.get_opts(&path, options)) {
-            Err(object_store::Error::NotModified { .. }) => return Ok(Polled::Unchanged),
-            found => self.if_present(&path, found)?,
-        };
-        let Some(found) = found else { return Ok(Polled::Missing) };
-        if found.meta.size > FILE_LEN_MAX {
-            return Err(Error::TooLong(self.url(&path)));
-        }
-        // With no tag every swap is refused, which `init` finds.
-        let version = version_of(found.meta.e_tag.clone());
-        let bytes = self.runtime.block_on(found.bytes()).map_err(|it| self.explain(&path, &it))?;
-        Ok(Polled::Changed(Stored { bytes, version }))
+    fn clients(&self) -> MutexGuard<'_, Arc<Clients>> {
+        self.clients.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// A missing bucket gets the same status as a missing file.
-    fn if_present<T>(
+    /// Sends a request until it succeeds, is refused for good, or has failed for too long. Every request here may be
+    /// repeated: a write either has a condition, or has the only content that its name can have.
+    fn request<T>(
         &self,
-        path: &Path,
-        result: object_store::Result<T>,
-    ) -> Result<Option<T>, Error> {
-        match result {
-            Ok(found) => Ok(Some(found)),
-            Err(error) => match self.explain(path, &error) {
-                Error::Refused { .. } if matches!(error, object_store::Error::NotFound { .. }) => {
-                    Ok(None)
+        (path, size): (&Path, Size),
+        send: impl AsyncFn(&AmazonS3) -> object_store::Result<T>,
+    ) -> Result<T, Error> {
+        let is_first = !self.has_answered.load(Ordering::Relaxed);
+        let (mut deadline, mut pause) =
+            (is_first.then(|| Instant::now() + FIRST_PATIENCE), PAUSE_FIRST);
+        loop {
+            let clients = self.clients().clone();
+            let (client, patience) = match size {
+                Size::Small => (&clients.small, SMALL_PATIENCE),
+                Size::Large => (&clients.large, LARGE_PATIENCE),
+            };
+            let error = match self.runtime.block_on(send(client)) {
+                Ok(answer) => {
+                    self.has_answered.store(true, Ordering::Relaxed);
+                    return Ok(answer);
                 }
-                error => Err(error),
-            },
+                Err(error) => reply::explain(self.url(path), &error),
+            };
+            let may_pass = match error {
+                Error::Denied { .. } => self.renew_credentials(&clients)?,
+                _ => matches!(error, Error::Down { .. }),
+            };
+            if !may_pass || Instant::now() > *deadline.get_or_insert(Instant::now() + patience) {
+                return Err(error);
+            }
+            std::thread::sleep(rand::random_range(pause / 2..pause));
+            pause = PAUSE_MAX.min(pause * 2);
         }
     }
 
-    fn explain(&self, path: &Path, error: &object_store::Error) -> Error {
-        let causes = || std::iter::successors(error.source(), |&cause| cause.source());
-        let (file, reply) =
-            (self.url(path), causes().find_map(|it| it.downcast_ref::<RetryError>()));
-        let Some(status) = reply.and_then(RetryError::status) else {
-            let reason = causes().last().map_or_else(|| error.to_string(), ToString::to_string);
-            return Error::Down { file, reason };
-        };
-        let body = reply.and_then(RetryError::body).unwrap_or_default();
-        let code = element(body, "Code").unwrap_or_default();
-        let reason = match element(body, "Message") {
-            Some(message) => format!("{code}: {message}"),
-            None => format!("HTTP {status}"),
-        };
-        match status.as_u16() {
-            _ if code == "NoSuchBucket" => Error::NoBucket(file),
-            _ if code.contains("Quota") || code.contains("StorageFull") => {
-                Error::Full { file, reason }
-            }
-            507 => Error::Full { file, reason },
-            401 | 403 => Error::Denied { file, reason },
-            408 | 429 | 500.. => Error::Down { file, reason },
-            _ => Error::Refused { file, reason },
+    /// Reads the AWS files again, which a tool may keep fresh. Returns whether they differ from the `refused` ones.
+    fn renew_credentials(&self, refused: &Clients) -> Result<bool, Error> {
+        let (access, mut clients) = ((self.find_access)()?, self.clients());
+        let is_renewed = access != refused.access;
+        if access != clients.access {
+            *clients = Clients::new(&self.bucket, access)?.into();
         }
+        Ok(is_renewed)
+    }
+
+    fn get(&self, name: &str, size: Size, known: Option<&Version>) -> Result<Polled, Error> {
+        let path = self.path(name)?;
+        let polled = self.request((&path, size), async |client| {
+            let options = GetOptions { if_none_match: known.map(tag_of), ..GetOptions::default() };
+            Ok(Some(match if_present(client.get_opts(&path, options).await) {
+                Err(object_store::Error::NotModified { .. }) => Polled::Unchanged,
+                Err(error) => return Err(error),
+                Ok(None) => Polled::Missing,
+                Ok(Some(found)) if found.meta.size > FILE_LEN_MAX => return Ok(None),
+                Ok(Some(found)) => {
+                    // With no tag every swap is refused, which `init` finds.
+                    let version = version_of(found.meta.e_tag.clone());
+                    Polled::Changed(Stored { bytes: found.bytes().await?, version })
+                }
+            }))
+        })?;
+        polled.ok_or_else(|| Error::TooLong(self.url(&path)))
     }
 }
 
 impl Backend for Bucket {
     fn read_if_changed(&self, name: &str, known: Option<&Version>) -> Result<Polled, Error> {
-        self.get(&self.small, name, known)
+        self.get(name, Size::Small, known)
     }
 
     fn read_large(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
-        Ok(match self.get(&self.large, name, None)? {
+        Ok(match self.get(name, Size::Large, None)? {
             Polled::Changed(stored) => Some(stored.bytes.into()),
             Polled::Unchanged | Polled::Missing => None,
         })
@@ -144,27 +166,29 @@ impl Backend for Bucket {
 
     fn len_of(&self, name: &str) -> Result<Option<u64>, Error> {
         let path = self.path(name)?;
-        let found = self.runtime.block_on(self.small.head(&path));
-        Ok(self.if_present(&path, found)?.map(|it| it.size))
+        self.request((&path, Size::Small), async |client| match client.head(&path).await {
+            // The reply to a HEAD has no body, and so no code that says whose refusal it is.
+            Err(error) if Refusal::of(&error).is_some_and(|it| it.status < 500) => {
+                let options = GetOptions { range: Some((0..1).into()), ..GetOptions::default() };
+                Ok(if_present(client.get_opts(&path, options).await)?.map(|it| it.meta.size))
+            }
+            found => found.map(|it| Some(it.size)),
+        })
     }
 
     fn recognise(&self, name: &str, expected: &Bytes) -> Result<Option<Version>, Error> {
-        let path = self.path(name)?;
+        let (path, clients) = (self.path(name)?, self.clients().clone());
         let options =
             GetOptions { range: Some(GetRange::Suffix(END_LEN as u64)), ..GetOptions::default() };
-        let read = async {
-            let found = self.small.get_opts(&path, options).await?;
+        // Servers answer in odd ways for an empty file. A real fault shows when the file is read whole.
+        Ok(self.runtime.block_on(async {
+            let found = clients.small.get_opts(&path, options).await.ok()?;
             let (len, version) = (found.meta.size, version_of(found.meta.e_tag.clone()));
-            let end = found.bytes().await?;
+            let end = found.bytes().await.ok()?;
             let is_it =
                 len == expected.len() as u64 && end.len() == END_LEN && expected.ends_with(&end);
-            Ok(is_it.then_some(version))
-        };
-        match self.if_present(&path, self.runtime.block_on(read)) {
-            // Servers answer in odd ways for an empty file. A real fault shows when the file is read whole.
-            Err(Error::Refused { .. } | Error::Down { .. }) => Ok(None),
-            read => read.map(Option::flatten),
-        }
+            is_it.then_some(version)
+        }))
     }
 
     fn swap(
@@ -173,59 +197,69 @@ impl Backend for Bucket {
         expected: Option<&Version>,
         bytes: Bytes,
     ) -> Result<Option<Version>, Error> {
-        use object_store::Error::{AlreadyExists, Precondition};
-
         let path = self.path(name)?;
         let mode = expected.map_or(PutMode::Create, |version| {
             PutMode::Update(UpdateVersion { e_tag: Some(tag_of(version)), version: None })
         });
-        let mut repeats = 0..SWAP_REPEATS_MAX;
-        loop {
+        self.request((&path, Size::Small), async |client| {
             let options = put_options(mode.clone(), CHANGING);
-            return match self.runtime.block_on(self.small.put_opts(
-                &path,
-                bytes.clone().into(),
-                options,
-            )) {
-                Ok(put) => Ok(Some(version_of(put.e_tag))),
-                Err(AlreadyExists { .. } | Precondition { .. }) => Ok(None),
-                Err(error) if was_cut_off(&error) && repeats.next().is_some() => continue,
-                Err(error) => Err(self.explain(&path, &error)),
-            };
-        }
+            match client.put_opts(&path, http::in_pieces(&bytes), options).await {
+                Err(error) if Refusal::of(&error).is_some_and(|it| it.is_a_lost_swap()) => Ok(None),
+                put => put.map(|it| Some(version_of(it.e_tag))),
+            }
+        })
     }
 
     fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error> {
-        let path = self.path(name)?;
-        let put =
-            self.large.put_opts(&path, bytes.into(), put_options(PutMode::Overwrite, IMMUTABLE));
-        self.runtime.block_on(put).map(drop).map_err(|error| self.explain(&path, &error))
+        let (path, bytes) = (self.path(name)?, Bytes::from(bytes));
+        let caching = if name.starts_with("objects/") { IMMUTABLE } else { CHANGING };
+        self.request((&path, Size::Large), async |client| {
+            let options = put_options(PutMode::Overwrite, caching);
+            client.put_opts(&path, http::in_pieces(&bytes), options).await.map(drop)
+        })
     }
 
     fn delete(&self, name: &str) -> Result<(), Error> {
         let path = self.path(name)?;
-        self.if_present(&path, self.runtime.block_on(self.small.delete(&path))).map(drop)
+        self.request((&path, Size::Small), async |it| if_present(it.delete(&path).await).map(drop))
     }
 
     fn children(&self, folder: &str) -> Result<Vec<String>, Error> {
         let path = self.path(folder)?;
-        let found = self.runtime.block_on(self.small.list_with_delimiter(Some(&path)));
-        let found = found.map_err(|error| self.explain(&path, &error))?;
+        let found = self
+            .request((&path, Size::Small), async |it| it.list_with_delimiter(Some(&path)).await)?;
         let paths = found.common_prefixes.iter().chain(found.objects.iter().map(|it| &it.location));
         Ok(paths.filter(|it| **it != path).filter_map(Path::filename).map(String::from).collect())
     }
 
     fn files_under(&self, folder: &str) -> Result<Vec<(String, u64)>, Error> {
         let path = self.path(folder)?;
-        let found = self.runtime.block_on(self.small.list(Some(&path)).try_collect::<Vec<_>>());
-        let found = found.map_err(|error| self.explain(&path, &error))?;
-        let named = |it: &ObjectMeta| {
+        let prefix = Some(format!("{path}/"));
+        let named = |it: ObjectMeta| {
             Some((
                 format!("{folder}{}", it.location.as_ref().strip_prefix(path.as_ref())?),
                 it.size,
             ))
         };
-        Ok(found.iter().filter_map(named).collect())
+        // Page by page, so that a passing error does not start a listing of a million files over.
+        let (mut found, mut page_token) = (Vec::new(), None);
+        loop {
+            let page = self.request((&path, Size::Large), async |client| {
+                let options =
+                    PaginatedListOptions { page_token: page_token.clone(), ..Default::default() };
+                client.list_paginated(prefix.as_deref(), options).await
+            })?;
+            found.extend(page.result.objects.into_iter().filter_map(named));
+            page_token = page.page_token.filter(|it| !it.is_empty());
+            if page_token.is_none() {
+                return Ok(found);
+            }
+        }
+    }
+
+    /// Whatever a bucket shows is durable.
+    fn take_over(&self, _: &[&str]) -> Result<(), Error> {
+        Ok(())
     }
 }
 
@@ -251,68 +285,10 @@ pub(crate) fn install_tls() {
     rustls::crypto::ring::default_provider().install_default().ok();
 }
 
-fn client(bucket: &str, access: &Access, timeout: Duration) -> Result<AmazonS3, Error> {
-    let backoff = BackoffConfig { max_backoff: Duration::from_secs(2), ..BackoffConfig::default() };
-    let retry = RetryConfig { backoff, max_retries: 6, retry_timeout: timeout };
-    let mut builder = AmazonS3Builder::new()
-        .with_bucket_name(bucket)
-        .with_retry(retry)
-        .with_disable_bulk_delete(true)
-        .with_client_options(client_options(access)?.with_timeout(timeout));
-    if let Some(endpoint) = &access.endpoint {
-        builder = builder.with_endpoint(endpoint);
-    }
-    if let Some(region) = &access.region {
-        builder = builder.with_region(region);
-    }
-    // A builder with no credentials asks the metadata address, so only `Instance` may leave them out.
-    builder = match &access.credentials {
-        Credentials::Static { id, secret, token } => {
-            let builder = builder.with_access_key_id(id).with_secret_access_key(secret);
-            token.iter().fold(builder, AmazonS3Builder::with_token)
-        }
-        Credentials::WebIdentity { token_file, role } => builder
-            .with_config(AmazonS3ConfigKey::WebIdentityTokenFile, token_file)
-            .with_config(AmazonS3ConfigKey::RoleArn, role),
-        Credentials::Instance => {
-            let set =
-                CONTAINER_VARIABLES.iter().filter_map(|(name, key)| Some((*key, variable(name)?)));
-            set.fold(builder, |builder, (key, value)| builder.with_config(key, value))
-        }
-    };
-    builder.build().map_err(|error| Error::Endpoint(error.to_string()))
-}
-
-fn client_options(access: &Access) -> Result<ClientOptions, Error> {
-    let is_plain = access.endpoint.as_ref().is_some_and(|it| it.starts_with("http://"));
-    // A system with no certificates can still reach a plain endpoint.
-    let needs_no_tls = is_plain && matches!(access.credentials, Credentials::Static { .. });
-    let options =
-        ClientOptions::new().with_allow_http(is_plain).with_no_system_certificates(needs_no_tls);
-    let Some(path) = &access.ca_bundle else { return Ok(options) };
-    let roots = Certificate::from_pem_bundle(files::text(&files::read_small(path)?).as_bytes());
-    let roots = roots.ok().filter(|it| !it.is_empty()).ok_or_else(|| {
-        Error::Endpoint(format!("{} holds no certificate in PEM form", path.display()))
-    })?;
-    Ok(roots.into_iter().fold(options, ClientOptions::with_root_certificate))
-}
-
-fn was_cut_off(error: &object_store::Error) -> bool {
-    let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
-    let kind = causes.find_map(|it| it.downcast_ref::<HttpError>()).map(HttpError::kind);
-    kind.is_some_and(|it| !matches!(it, HttpErrorKind::Connect | HttpErrorKind::Timeout))
-}
-
 fn put_options(mode: PutMode, cache_control: &'static str) -> PutOptions {
     let attributes = Attributes::from_iter([
         (Attribute::CacheControl, cache_control),
         (Attribute::ContentType, "application/octet-stream"),
     ]);
     PutOptions { mode, attributes, ..PutOptions::default() }
-}
-
-/// The text of an element of S3's error document, made safe to print.
-fn element(body: &str, name: &str) -> Option<String> {
-    let text = body.split_once(&format!("<{name}>"))?.1.split('<').next()?;
-    Some(text.trim_end_matches('.').chars().filter(|it| !it.is_control()).take(300).collect())
 }

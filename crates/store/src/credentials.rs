@@ -1,10 +1,12 @@
 //! Finds a bucket's endpoint, region and credentials, as the AWS tools do, without using the network.
 
+mod aws_file;
+
 use std::fmt;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 
-use ini::{Ini, ParseOption};
-use patchswarm_runtime::files;
+use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_trust::WebUrl;
 
 use crate::{Error, S3Settings};
@@ -42,7 +44,7 @@ struct Profile {
     name: String,
     is_chosen: bool,
     /// The credentials file's section comes first.
-    sections: Vec<ini::Properties>,
+    sections: Vec<aws_file::Section>,
 }
 
 /// An empty variable counts as unset, since a template of settings leaves those behind.
@@ -144,28 +146,27 @@ impl Profile {
         {
             let usual = home.as_ref().map(|home| home.join(".aws").join(usual));
             let Some(path) = variables(variable).map(PathBuf::from).or(usual) else { continue };
-            // A service's user may be barred from the home folder, and need nothing there.
-            if !path.is_file() {
+            let found = match files::if_present(path.metadata()) {
+                // A service's user may be barred from the home folder, and need nothing there.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => None,
+                found => found.to("read", &path)?,
+            };
+            if !found.is_some_and(|it| it.is_file()) {
                 continue;
             }
-            let text = files::text(&files::read_small(&path)?);
-            let options = ParseOption { enabled_escape: false, ..ParseOption::default() };
-            let file = Ini::load_from_str_opt(&text, options).map_err(|error| {
-                Error::Credentials(format!(
-                    "{} has a mistake near line {}",
-                    path.display(),
-                    error.line
-                ))
-            })?;
+            let mut file =
+                aws_file::parse(&files::text(&files::read_small(&path)?)).map_err(|line| {
+                    Error::Credentials(format!("{} has a mistake in line {line}", path.display()))
+                })?;
             let titles = [name.clone(), format!("profile {name}")];
-            sections.extend(titles.into_iter().filter_map(|it| file.section(Some(it)).cloned()));
+            sections.extend(titles.iter().filter_map(|it| file.remove(it)));
         }
         Ok(Self { name, is_chosen, sections })
     }
 
     fn get(&self, key: &str) -> Option<String> {
         let mut values = self.sections.iter().filter_map(|it| it.get(key));
-        values.find(|it| !it.is_empty()).map(String::from)
+        values.find(|it| !it.is_empty()).cloned()
     }
 }
 

@@ -19,15 +19,22 @@ pub enum Error {
     #[error("{} has a mistake: {reason}", path.display())]
     Settings { path: PathBuf, reason: String },
     #[error(
-        "the store {} is not a folder; mount it, or correct `store` in the settings",
+        "{} is not a store that `patchswarm init` has made; mount it, or correct its path in the settings",
         .0.display()
     )]
     NoFolder(PathBuf),
     #[error(
-        "another command has held {} for a minute; let it finish or end it, and run this again",
+        "other commands have kept {} for a minute; end any that hangs, let this account delete that \
+         folder, and run this again",
         .0.display()
     )]
     Locked(PathBuf),
+    #[error(
+        "cannot sync {}: {reason}; a power cut may undo what has just been written there, so check \
+         its disk, and run this again",
+        folder.display()
+    )]
+    Unsynced { folder: PathBuf, reason: std::io::Error },
     #[error(
         "found no credentials for the bucket; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or put \
          them in ~/.aws/credentials, or set `instance_credentials = true` under [s3] in the settings \
@@ -57,7 +64,8 @@ pub enum Error {
     Name(String),
     #[error(
         "{store} cannot hold a game, since {fault}, so overlapping commands would undo each other; \
-         use a folder, or a bucket that honours If-Match and If-None-Match on PUT"
+         use a folder whose renames are atomic, or a bucket that honours If-Match and \
+         If-None-Match on PUT"
     )]
     NoSwap { store: String, fault: &'static str },
     #[error(
@@ -79,7 +87,7 @@ impl Error {
             | Self::Name(_)
             | Self::NoSwap { .. }
             | Self::NotDirect { .. } => Code::Usage,
-            Self::NoFolder(_) => Code::System,
+            Self::NoFolder(_) | Self::Unsynced { .. } => Code::System,
             Self::Locked(_) => Code::InUse,
             Self::NoCredentials | Self::Credentials(_) | Self::Denied { .. } => Code::Credentials,
             Self::Full { .. } => Code::NoSpace,

@@ -1,21 +1,30 @@
-//! A store that is a folder. A swap is a comparison and a rename under one lock.
+//! A store that is a folder, which may be on a share.
+
+mod modes;
+mod turn;
 
 use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use patchswarm_runtime::Code;
-use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
+use patchswarm_runtime::files::{self, FileContext, Readers};
 
-use crate::{Backend, Error, FILE_LEN_MAX, Polled, Stored, Version};
+use crate::{Backend, Error, FILE_LEN_MAX, Polled, Store, Stored, Version};
 
-/// A file, since a network file system may lock a folder on one machine only.
-const LOCK: &str = ".lock";
+/// Tells a store from the empty mount point of a share that has gone. Only [`Folder::create`] writes it.
+const MARKER: &str = "patchswarm.marker";
+const MARKER_TEXT: &str = "This folder is a patchswarm store. Keep this file with it.\n";
 
-/// A swap holds the lock for two syncs, so whoever holds it this long is paused or stuck.
-const LOCK_WAIT_MAX: Duration = Duration::from_secs(60);
-const LOCK_POLL: Duration = Duration::from_millis(2);
+/// The lock of 8d381e4a, whose stores have no marker.
+const EARLIER_LOCK: &str = ".lock";
+
+/// Any of these shows that the store is there. The last ones are for such an earlier store that was restored in part.
+const SIGNS: [&str; 5] = [MARKER, EARLIER_LOCK, Store::LEDGER, "objects.statement", "rules"];
+
+/// A failed sync may have dropped the write for good, so the file is written anew, this many times at most.
+const REWRITES_MAX: usize = 2;
 
 #[derive(Debug)]
 pub(crate) struct Folder {
@@ -23,26 +32,48 @@ pub(crate) struct Folder {
 }
 
 impl Folder {
-    pub(crate) fn open(root: &Path) -> Result<Self, Error> {
-        let folder = Self { root: root.into() };
-        folder.ensure_mounted().map(|()| folder)
+    /// The share may be mounted later. Every call checks that.
+    pub(crate) fn at(root: &Path) -> Self {
+        Self { root: root.into() }
+    }
+
+    /// Makes the folder if it is missing, and marks it as a store.
+    pub(crate) fn create(root: &Path) -> Result<(), Error> {
+        create_public(root)?;
+        Self::at(root).write_whole(&root.join(MARKER), MARKER_TEXT.as_bytes())
     }
 
     /// A share that has gone must not pass for an empty store, or be made again on the local disk.
     fn ensure_mounted(&self) -> Result<(), Error> {
-        let is_there = files::is_folder(&self.root)?;
-        is_there.then_some(()).ok_or_else(|| Error::NoFolder(self.root.clone()))
+        for sign in SIGNS {
+            if files::exists(&self.root.join(sign))? {
+                return Ok(());
+            }
+        }
+        Err(Error::NoFolder(self.root.clone()))
     }
 
     fn path(&self, name: &str) -> PathBuf {
         name.split('/').fold(self.root.clone(), |path, part| path.join(part))
     }
 
+    /// `None` only if the store is there and lacks the path. The share may have come back since the first look.
+    fn if_present<T>(
+        &self,
+        (verb, path): (&'static str, &Path),
+        look: impl Fn(&Path) -> io::Result<T>,
+    ) -> Result<Option<T>, Error> {
+        let look = || Ok(files::if_present(files::patiently(|| look(path))).to(verb, path)?);
+        match look()? {
+            None => self.ensure_mounted().and_then(|()| look()),
+            found => Ok(found),
+        }
+    }
+
     fn open_file(&self, name: &str) -> Result<Option<File>, Error> {
         let path = self.path(name);
-        let opened = files::if_present(files::patiently(|| File::open(&path)));
-        let Some(file) = opened.to("read", &path)? else {
-            return self.ensure_mounted().map(|()| None);
+        let Some(file) = self.if_present(("read", &path), |it| File::open(it))? else {
+            return Ok(None);
         };
         match file.metadata().to("read", &path)?.len() > FILE_LEN_MAX {
             true => Err(Error::TooLong(path.display().to_string())),
@@ -50,32 +81,35 @@ impl Folder {
         }
     }
 
-    fn lock(&self) -> Result<Lock, Error> {
-        let (path, began) = (self.root.join(LOCK), Instant::now());
-        loop {
-            match Lock::take(&path)? {
-                Some(lock) => return Ok(lock),
-                None if began.elapsed() > LOCK_WAIT_MAX => return Err(Error::Locked(path)),
-                None => std::thread::sleep(LOCK_POLL),
-            }
-        }
-    }
-
-    fn write(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+    /// Makes the folder for a file that is about to be written.
+    fn prepare(&self, name: &str) -> Result<PathBuf, Error> {
         self.ensure_mounted()?;
         let path = self.path(name);
-        create_public(&path.with_file_name(""))?;
-        files::write_durably(&path, bytes, Readers::Everyone).map_err(|error| {
-            // On a full disk the draft has taken the last of the room.
-            fs::remove_file(files::with_suffix(&path, ".new")).ok();
-            match error.code() {
-                Code::NoSpace => Error::Full {
-                    file: path.display().to_string(),
-                    reason: "its disk is full".into(),
-                },
-                _ => error.into(),
-            }
-        })
+        create_public(folder_of(&path)).map_err(|it| explain(&path, it)).map(|()| path)
+    }
+
+    /// Each writer has a draft of its own.
+    fn write_whole(&self, path: &Path, bytes: &[u8]) -> Result<(), Error> {
+        let draft = files::with_suffix(path, &format!(".{:016x}.new", rand::random::<u64>()));
+        let written = files::write_synced(&*draft, bytes, Readers::Everyone)
+            .and_then(|()| files::patiently(|| fs::rename(&draft, path)))
+            .inspect_err(|_| _ = fs::remove_file(&draft));
+        written.to("write", path).map_err(|it| explain(path, it.into()))?;
+        sync_folder(folder_of(path))
+    }
+
+    fn swap_unsynced(
+        &self,
+        name: &str,
+        expected: Option<&Bytes>,
+        bytes: &[u8],
+    ) -> Result<bool, Error> {
+        let is_as_expected = || match expected {
+            Some(expected) => Ok(self.recognise(name, expected)?.is_some()),
+            None => Ok(self.open_file(name)?.is_none()),
+        };
+        let path = self.prepare(name)?;
+        turn::swap(&path, bytes, is_as_expected).map_err(|it| explain(&path, it))
     }
 }
 
@@ -96,8 +130,7 @@ impl Backend for Folder {
     }
 
     fn len_of(&self, name: &str) -> Result<Option<u64>, Error> {
-        let path = self.path(name);
-        Ok(files::if_present(path.metadata()).to("read", &path)?.map(|it| it.len()))
+        Ok(self.if_present(("read", &self.path(name)), Path::metadata)?.map(|it| it.len()))
     }
 
     fn recognise(&self, name: &str, expected: &Bytes) -> Result<Option<Version>, Error> {
@@ -112,25 +145,29 @@ impl Backend for Folder {
         expected: Option<&Version>,
         bytes: Bytes,
     ) -> Result<Option<Version>, Error> {
-        self.ensure_mounted()?;
-        let _lock = self.lock()?;
-        let is_as_expected = match expected {
-            Some(expected) => self.recognise(name, &expected.0)?.is_some(),
-            None => self.open_file(name)?.is_none(),
-        };
-        is_as_expected.then(|| self.write(name, &bytes).map(|()| Version(bytes))).transpose()
+        if !self.swap_unsynced(name, expected.map(|it| &it.0), &bytes)? {
+            return Ok(None);
+        }
+        let path = self.path(name);
+        let mut synced = sync_folder(folder_of(&path));
+        for _ in 0..REWRITES_MAX {
+            if synced.is_err() && matches!(self.swap_unsynced(name, Some(&bytes), &bytes), Ok(true))
+            {
+                synced = sync_folder(folder_of(&path));
+            }
+        }
+        synced.map(|()| Some(Version(bytes)))
     }
 
     fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error> {
-        // Two writers of one name would share its draft. An object lies in the folder of one push.
-        self.ensure_mounted()?;
-        let _lock = (!name.starts_with("objects/")).then(|| self.lock()).transpose()?;
-        self.write(name, &bytes)
+        self.write_whole(&self.prepare(name)?, &bytes)?;
+        // The share may have gone just before the write.
+        self.ensure_mounted()
     }
 
     fn delete(&self, name: &str) -> Result<(), Error> {
         let path = self.path(name);
-        files::if_present(files::patiently(|| fs::remove_file(&path))).to("delete", &path)?;
+        self.if_present(("delete", &path), |it| fs::remove_file(it))?;
         // As in a bucket, an empty folder is gone. Those at the top stay, since others are about to write there.
         let inner = path.ancestors().skip(1).take(name.matches('/').count().saturating_sub(1));
         inner.map_while(|it| fs::remove_dir(it).ok()).for_each(drop);
@@ -138,12 +175,12 @@ impl Backend for Folder {
     }
 
     fn children(&self, folder: &str) -> Result<Vec<String>, Error> {
-        let path = self.path(folder);
-        if !files::is_folder(&path)? {
-            return self.ensure_mounted().map(|()| Vec::new());
-        }
-        let name = |path: &PathBuf| Some(path.file_name()?.to_str()?.to_owned());
-        Ok(files::children(&path)?.iter().filter_map(name).filter(|it| it != LOCK).collect())
+        // An empty mount point can be listed.
+        self.ensure_mounted()?;
+        let list = |it: &Path| it.read_dir()?.map(|it| Ok(it?.file_name())).collect();
+        let names: Option<Vec<_>> = self.if_present(("read", &self.path(folder)), list)?;
+        let names = names.into_iter().flatten().filter_map(|it| it.into_string().ok());
+        Ok(names.filter(|it| ![MARKER, EARLIER_LOCK, turn::SWAPS].contains(&&**it)).collect())
     }
 
     /// No link is followed, since it may lead out of the store.
@@ -151,8 +188,7 @@ impl Backend for Folder {
         let (mut found, mut folders) = (Vec::new(), vec![folder.to_owned()]);
         while let Some(folder) = folders.pop() {
             for name in self.children(&folder)?.iter().map(|it| format!("{folder}/{it}")) {
-                let path = self.path(&name);
-                match files::if_present(path.symlink_metadata()).to("read", &path)? {
+                match self.if_present(("read", &self.path(&name)), Path::symlink_metadata)? {
                     Some(it) if it.is_dir() => folders.push(name),
                     Some(it) if it.is_file() => found.push((name, it.len())),
                     _ => {}
@@ -161,27 +197,43 @@ impl Backend for Folder {
         }
         Ok(found)
     }
-}
 
-/// Makes a folder and its missing parents, which a web server may enter whatever the umask.
-pub(crate) fn create_public(folder: &Path) -> Result<(), Error> {
-    let is_missing = |path: &&Path| !path.as_os_str().is_empty() && !path.exists();
-    let missing = Vec::from_iter(folder.ancestors().take_while(is_missing));
-    files::create_folder(folder)?;
-    missing.into_iter().for_each(let_all_enter);
-    Ok(())
-}
-
-#[cfg(unix)]
-fn let_all_enter(folder: &Path) {
-    use std::os::unix::fs::PermissionsExt;
-
-    // Some file systems have no modes, and another user may have made the folder meanwhile.
-    if let Ok(found) = folder.metadata() {
-        fs::set_permissions(folder, PermissionsExt::from_mode(found.permissions().mode() | 0o555))
-            .ok();
+    /// A file's content was synced before it got its name.
+    fn take_over(&self, names: &[&str]) -> Result<(), Error> {
+        let paths = Vec::from_iter(names.iter().map(|it| self.path(it)));
+        let inside = |it: &&Path| it.starts_with(&self.root);
+        let folders = paths.iter().flat_map(|it| it.ancestors().skip(1).take_while(inside));
+        std::collections::BTreeSet::from_iter(folders).into_iter().try_for_each(sync_folder)
     }
 }
 
-#[cfg(not(unix))]
-fn let_all_enter(_: &Path) {}
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+fn sync_folder(folder: &Path) -> Result<(), Error> {
+    files::sync_folder(folder).map_err(|reason| Error::Unsynced { folder: folder.into(), reason })
+}
+
+fn explain(path: &Path, error: Error) -> Error {
+    match error.code() {
+        Code::NoSpace => {
+            Error::Full { file: path.display().to_string(), reason: "its disk is full".into() }
+        }
+        _ => error,
+    }
+}
+
+/// Makes a folder and its missing parents, which a web server may enter whatever the umask.
+fn create_public(folder: &Path) -> Result<(), Error> {
+    let mut missing = Vec::new();
+    for folder in folder.ancestors().take_while(|it| !it.as_os_str().is_empty()) {
+        if files::exists(folder)? {
+            break;
+        }
+        missing.push(folder);
+    }
+    files::create_folder(folder)?;
+    missing.into_iter().for_each(modes::let_all_enter);
+    Ok(())
+}

@@ -1,7 +1,8 @@
 //! A game's store, which is a folder or an S3 bucket, and the `patchswarm.toml` that names it.
 //!
 //! A store holds two kinds of file. Objects and manifests never change, and are [put](Store::put) once.
-//! The ledger and its copies change only by [compare-and-swap](Store::swap). Every call blocks.
+//! The ledger and its copies change only by [compare-and-swap](Store::swap). Every call blocks, and
+//! says that a file is absent only if the store itself has said so.
 //!
 //! The launchers' library must not depend on this crate, which brings an S3 client. docs/guide/shipping.md is
 //! the manual.
@@ -15,6 +16,7 @@ mod note;
 mod probe;
 mod settings;
 
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use address::{Address, AddressError, parse_direct_url, parse_public_url};
@@ -88,6 +90,7 @@ trait Backend: std::fmt::Debug + Send + Sync {
     fn delete(&self, name: &str) -> Result<(), Error>;
     fn children(&self, folder: &str) -> Result<Vec<String>, Error>;
     fn files_under(&self, folder: &str) -> Result<Vec<(String, u64)>, Error>;
+    fn take_over(&self, names: &[&str]) -> Result<(), Error>;
 }
 
 impl Store {
@@ -101,22 +104,34 @@ impl Store {
 
     /// Opens a store, without reading it. A bucket's credentials come from the environment or from the
     /// AWS files; if there are none, this fails before any client exists.
+    ///
+    /// A folder need not be mounted yet. Unless it has been [created](Self::create), every call then fails.
     pub fn at(address: &Address, s3: &S3Settings) -> Result<Self, Error> {
+        Self::in_environment(address, s3, credentials::variable)
+    }
+
+    /// Like [`Self::at`], with these `variables` in place of the process's.
+    pub fn in_environment(
+        address: &Address,
+        s3: &S3Settings,
+        variables: impl Fn(&str) -> Option<String> + Send + Sync + 'static,
+    ) -> Result<Self, Error> {
         let backend: Box<dyn Backend> = match address {
-            Address::Folder(root) => Box::new(folder::Folder::open(root)?),
+            Address::Folder(root) => Box::new(folder::Folder::at(root)),
             Address::Bucket { bucket, prefix } => {
-                let access = credentials::Access::find(s3, &credentials::variable)?;
-                Box::new(bucket::Bucket::open(bucket, prefix, &access)?)
+                let s3 = s3.clone();
+                let find_access = move || credentials::Access::find(&s3, &variables);
+                Box::new(bucket::Bucket::open(bucket, prefix, Box::new(find_access))?)
             }
         };
         let (read_bytes, written_bytes) = Default::default();
         Ok(Self { address: address.clone(), backend, read_bytes, written_bytes })
     }
 
-    /// Like [`Self::at`], but first makes a folder that is missing. A bucket must exist.
+    /// Like [`Self::at`], but first makes a folder into a store. Only `init` may call this. A bucket must exist.
     pub fn create(address: &Address, s3: &S3Settings) -> Result<Self, Error> {
         if let Address::Folder(root) = address {
-            folder::create_public(root)?;
+            folder::Folder::create(root)?;
         }
         Self::at(address, s3)
     }
@@ -166,7 +181,8 @@ impl Store {
     /// Returns the new version, or `None` if the store has refused.
     ///
     /// A write whose reply was lost is repeated, and then refused. After a refusal or an error, only
-    /// another read tells whether the write has happened.
+    /// another read tells whether the write has happened. That does not show it to be durable: after
+    /// [`Error::Unsynced`] only a swap that succeeds does, even one of the same bytes.
     pub fn swap(
         &self,
         name: &str,
@@ -182,6 +198,21 @@ impl Store {
     pub fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error> {
         count(&self.written_bytes, &bytes);
         self.backend.put(checked(name)?, bytes)
+    }
+
+    /// Which of the `wanted` files, each with its length, an earlier run has [put](Self::put) in `folder`. They are
+    /// durable once this returns.
+    pub fn take_over(
+        &self,
+        folder: &str,
+        wanted: &HashMap<String, u64>,
+    ) -> Result<HashSet<String>, Error> {
+        let found = self
+            .files_under(folder)?
+            .into_iter()
+            .filter(|(name, len)| wanted.get(name) == Some(len));
+        let found = HashSet::from_iter(found.map(|(name, _)| name));
+        self.backend.take_over(&Vec::from_iter(found.iter().map(String::as_str))).map(|()| found)
     }
 
     /// Deletes a file, if it exists.

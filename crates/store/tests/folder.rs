@@ -53,6 +53,29 @@ fn a_poll_tells_a_change_from_none_and_from_a_store_that_has_gone() {
 }
 
 #[test]
+fn an_empty_mount_point_is_no_store_until_its_share_is_there() {
+    let (folder, share) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let point = folder.path().join("www");
+    std::fs::create_dir(&point).unwrap();
+    let store = Store::at(&Address::Folder(point.clone()), &S3Settings::default()).unwrap();
+    let outcomes = [
+        store.read("ledger").map(drop),
+        store.len_of("objects/a").map(drop),
+        store.children("").map(drop),
+        store.files_under("objects").map(drop),
+        store.swap("rules", None, "1").map(drop),
+        store.put("objects/a", vec![1]),
+        store.delete("objects/a"),
+    ];
+    assert!(outcomes.iter().all(|it| matches!(it, Err(Error::NoFolder(_)))), "{outcomes:?}");
+
+    open(&share);
+    std::fs::remove_dir(&point).unwrap();
+    std::fs::rename(share.path().join("www"), &point).unwrap();
+    assert_eq!(store.read("ledger").unwrap(), None);
+}
+
+#[test]
 fn no_name_leads_out_of_the_store() {
     let folder = TempDir::new().unwrap();
     for name in ["../a", "/a", "a//b", "a/../../b", r"..\a", "C:a", ""] {

@@ -78,7 +78,10 @@ fn caches_are_told_which_files_change() {
     assert!(
         head("sky/ledger").contains("no-cache") && head("sky/live.channel").contains("no-cache")
     );
-    assert!(head(&manifest).contains("immutable"));
+    assert!(head(&manifest).contains("no-cache"));
+    let bytes = game.read(manifest.strip_prefix("sky/").unwrap());
+    let object = patchswarm_trust::Manifest::from_bytes(&bytes).unwrap().object_path(0).unwrap();
+    assert!(head(&format!("sky/objects/{object}")).contains("immutable"));
 }
 
 #[test]

@@ -137,6 +137,8 @@ pub(crate) enum Fate {
     Pass,
     /// The server never sees the request, and the caller gets this status and S3 error code.
     Refuse(u16, &'static str),
+    /// The server never sees the request, and the caller gets this status with the proxy's own page.
+    Page(u16),
     /// The server obeys, and the caller gets status 503.
     LoseReply,
     /// The server obeys, and the caller's connection is closed.
@@ -183,7 +185,7 @@ fn relay(mut caller: TcpStream, port: u16, judge: &Judge) -> Option<()> {
     let mut words = head.first()?.split(' ');
     let fate = judge(words.next()?, words.next()?);
     let mut answer = Vec::new();
-    if !matches!(fate, Fate::Refuse(..)) {
+    if !matches!(fate, Fate::Refuse(..) | Fate::Page(_)) {
         let mut server = TcpStream::connect(("127.0.0.1", port)).ok()?;
         let head = format!("{}\r\nConnection: close\r\n\r\n", head.join("\r\n"));
         server.write_all(&[head.as_bytes(), &body].concat()).ok()?;
@@ -193,6 +195,7 @@ fn relay(mut caller: TcpStream, port: u16, judge: &Judge) -> Option<()> {
     match fate {
         Fate::Pass => caller.write_all(&answer).ok()?,
         Fate::Refuse(status, code) => reply(&mut caller, status, error(code).as_bytes()),
+        Fate::Page(status) => reply(&mut caller, status, b"no such service\n"),
         Fate::HangUp => {}
         Fate::LoseReply => reply(&mut caller, 503, error("ServiceUnavailable").as_bytes()),
     }

@@ -3,8 +3,8 @@
 use std::fs;
 use std::process::Command;
 
-use patchswarm_runtime::files;
-use patchswarm_trust::{Change, Statement};
+use patchswarm_runtime::{files, read_statements};
+use patchswarm_trust::{Change, Ledger, Statement};
 
 use crate::harness::{GENERATION, Launch, Process, ROOT};
 use crate::updates::{assert_holds, release};
@@ -136,11 +136,11 @@ fn statements_still_hold_beside_a_manifest_and_in_a_state_folder() {
         assert_eq!(origin.expect("withdrawn")["reason"], "it crashes");
 
         let manifest = files::read_manifest(&launch.path("alone")).unwrap();
-        let amendment = patchswarm_runtime::read_statements(launch.path("amendment")).unwrap();
-        assert_eq!(
-            manifest.amended_by_any(&amendment).terms().origins[0].address,
-            "localhost:7400"
-        );
+        let amended = match Ledger::from_bytes(&launch.read("amendment")) {
+            Ok(ledger) => manifest.with_ledger(&ledger).0,
+            Err(_) => manifest.amended_by_any(&read_statements(launch.path("amendment")).unwrap()),
+        };
+        assert_eq!(amended.terms().origins[0].address, "localhost:7400");
     }
 }
 
@@ -169,10 +169,11 @@ fn an_install_is_verified_and_then_updated_by_a_stored_release() {
 fn an_install_keeps_its_pin_and_takes_a_release_of_today() {
     for commit in WITH_RELEASES {
         let launch = unpacked(commit);
+        let key = files::read_key(&launch.path("r1/publisher.key")).unwrap();
         release(&launch, "v2", "--open --product game --out stranger");
         let update =
             |out| launch.start(&format!("update {out}/public/release.manifest --install game"));
-        update("stranger").expect_failure(3, &line_in(&launch, "publisher.id"));
+        update("stranger").expect_failure(3, &key.id().to_string());
 
         let printed = release(
             &launch,
@@ -226,7 +227,7 @@ fn a_rollback_reaches_a_stored_install_by_its_own_channel() {
     for launch in ["f24b8f31", "fea3be8c", "7b128498", "8d381e4a"].map(unpacked) {
         import(&launch);
         let _origin = origin(&launch, "r1", "public/release.manifest", "r1/public");
-        launch.succeed("promote r1/public/release.manifest --channel live.channel --publisher-key r1/publisher.key");
+        launch.succeed("promote r1/public/release.manifest --channel live.channel --same-channel --publisher-key r1/publisher.key");
         launch.start("update live.channel --install following").expect_success();
         assert_holds(&launch, "following", "v1");
     }
@@ -245,7 +246,7 @@ fn go_on_to_the_hotfix(launch: Launch) {
     launch.succeed("verify live.channel --install following");
     launch.copy("r2/public/objects", "r3/public/objects");
     let _origin = origin(&launch, "r3", "public/release.manifest", "r3/public");
-    launch.succeed("promote r3/public/release.manifest --channel live.channel --publisher-key r1/publisher.key");
+    launch.succeed("promote r3/public/release.manifest --channel live.channel --same-channel --publisher-key r1/publisher.key");
     update().expect_success();
     assert_holds(&launch, "following", "v3");
 }

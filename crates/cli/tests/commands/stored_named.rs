@@ -47,7 +47,10 @@ impl Game {
             crate::skip(&format!("{program} is not installed"));
             return None;
         }
-        self.web = Some(Process::spawn(self.tool(line)));
+        // Its log of requests would fill a pipe.
+        let mut quiet = self.tool("sh -c");
+        quiet.arg(format!("exec {line} 2>web.log"));
+        self.web = Some(Process::spawn(quiet));
         Some(())
     }
 

@@ -26,7 +26,7 @@ pub use own::{Lock, create_own_folder, open_own, open_plain, read_own};
 pub use place::Place;
 pub use syncing::{sync_file, sync_file_system, sync_folder, sync_many};
 pub(crate) use syncing::{sync_folder_of, sync_if_file};
-pub use whole::{Change, Readers, replace_synced, write_durably, write_new};
+pub use whole::{Change, Readers, replace_synced, write_durably, write_new, write_synced};
 pub(crate) use whole::{write_secret_whole, write_whole};
 
 /// More than the largest manifest. Someone who gives the patch itself in place of a small file

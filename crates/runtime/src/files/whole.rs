@@ -59,6 +59,11 @@ pub fn write_new(place: impl Into<Place>, bytes: &[u8], readers: Readers) -> Res
     sync_folder_of(&place)
 }
 
+/// Writes and syncs a new file, for a caller that renames it into place.
+pub fn write_synced(place: impl Into<Place>, bytes: &[u8], readers: Readers) -> io::Result<()> {
+    write_draft(&place.into(), bytes, readers, NO_GATE)?.sync_all()
+}
+
 /// Like [`write_durably`] as far as a kill goes, but it never waits for the disk.
 pub(crate) fn write_whole(place: &Place, draft: &Place, bytes: &[u8]) -> Result<(), Error> {
     write_draft(draft, bytes, Readers::Anyone, NO_GATE).to("write", place)?;

@@ -131,6 +131,16 @@ impl NamedStore {
         })
     }
 
+    /// Those of the `generations` that an earlier run of the same push has not uploaded. They lie in one folder.
+    fn left_to_upload(&self, manifest: &Manifest, generations: &[u32]) -> Result<Vec<u32>, Error> {
+        let Some(&first) = generations.first() else { return Ok(Vec::new()) };
+        let folder = format!("{}/{}", Release::OBJECTS, manifest.object_folder(first));
+        let file = |&it: &u32| (object_name(manifest, it), manifest.layout().file_len(it) as u64);
+        let wanted = generations.iter().map(file).collect();
+        let found = self.store.take_over(folder.trim_end_matches('/'), &wanted)?;
+        Ok(generations.iter().copied().filter(|it| !found.contains(&file(it).0)).collect())
+    }
+
     /// Uploads these generations from the scratch folder, and then the manifest.
     pub(super) fn upload(
         &self,
@@ -139,6 +149,7 @@ impl NamedStore {
         scratch: &Scratch,
         watcher: Watcher,
     ) -> Result<(), Error> {
+        let generations = &self.left_to_upload(manifest, generations)?;
         let total = generations.iter().map(|it| manifest.layout().file_len(*it) as u64).sum();
         let done = AtomicU64::new(0);
         watcher("uploading", 0, total);
