@@ -6,6 +6,7 @@ The studio has only the shipped commands and a static web server. The servers ar
 import contextlib
 import itertools
 import json
+import os
 import random
 import shutil
 import signal
@@ -167,7 +168,8 @@ class Month:
         self.wait_until_all_is_well("2.0")
         check(b'"sealed"' in self.studio.dashboard("api/overview"), "the dashboard does not show the seal")
         folders = ["www", "origin-0/objects", "seeder-0/objects", "daily"]
-        for path in (path for folder in folders for path in Path(folder).rglob("*") if path.is_file()):
+        # Unlike `rglob`, `os.walk` goes on if a folder is deleted under it.
+        for path in (Path(parent, name) for folder in folders for parent, _, names in os.walk(folder) for name in names):
             with contextlib.suppress(FileNotFoundError):  # A server may be deleting an old release.
                 check(all(it not in path.read_bytes() for it in [b"dragons", secret[:32]]), f"{path} gives the release away")
 

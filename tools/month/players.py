@@ -9,8 +9,10 @@ from studio import Studio, write
 
 
 def files_in(folder: Path) -> dict[str, bytes]:
-    paths = (path.relative_to(folder) for path in folder.rglob("*") if not path.is_dir())
-    return {str(path): (folder / path).read_bytes() for path in paths if path.parts[0] != ".patchswarm"}
+    """The game's files. The updater's own folder is never entered, since a launcher tidies it after it has said `play`."""
+    tops = (it for it in folder.glob("*") if it.name != ".patchswarm")
+    paths = (path for top in tops for path in [top, *top.rglob("*")] if not path.is_dir())
+    return {str(path.relative_to(folder)): path.read_bytes() for path in paths}
 
 
 class Player:
