@@ -151,6 +151,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [One state for an install](one-state-for-an-install.md)
 - [The ledger: its format, and what the model changed](the-ledger.md)
 - [The ledger's second format](the-second-ledger.md)
+- [A swap with no lock](a-swap-with-no-lock.md), and a bucket's faults
 - [Whose release is signed again](whose-release-is-signed-again.md): `revoke --keep`, and what a handover ends
 - [Random histories of a game's life](a-games-life.md)
 - [The studio's commands on the ledger](the-studios-folders.md)
