@@ -1,5 +1,7 @@
 # An origin after a start
 
+[Stops that hold](stops-that-hold.md) has since changed which reads count.
+
 ## The problem
 
 An origin that starts cannot tell a restart from a disk that was restored, or from a new machine. In the last two it may have lost a withdrawal for which it gave a receipt, and it would then confirm that release.

@@ -45,6 +45,7 @@ def main() -> None:
     Path("1.0/public/objects").symlink_to("../../www/objects")
     follow = f"--follow {studio.url('live')} {studio.pin} --store origin"
     start(f"origin {follow} --key 1.0/origin-0.key --listen {studio.addresses[0]} --json --no-http").expect("matched")
+    run("vouch www/live.channel --publisher-key 1.0/publisher.key")
 
     update = player.begin("--down-mbit 100 --commands")
     update.expect("progress", lambda it: it["done_bytes"] > first["whole_bytes"] / 4)

@@ -115,6 +115,9 @@ class Studio:
         common = f"--follow {' '.join(map(self.url, CHANNELS))} {self.pin} --http 127.0.0.1:0 --json"
         for number, address in enumerate(self.addresses):
             self.origins.append(start(f"origin {common} --store origin-{number} --key 1.0/origin-{number}.key --listen {address}"))
+        for origin in self.origins:
+            origin.expect("started")
+        run(f"vouch www/live.channel --publisher-key {self.signing_key}")
         for store in ["seeder-0", "seeder-1"]:
             Path(f"{store}.ticket").write_text(self.ticket("live", f"{store}/state", "--seeder --all-releases"))
             self.seeders.append(start(f"seed {common} --store {store} --ticket {store}.ticket --listen 127.0.0.1:0"))

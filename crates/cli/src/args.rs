@@ -242,6 +242,7 @@ impl OriginOnlyArgs {
             key: key.into(),
             trusts_disk: self.trust_disk,
             settings,
+            attested_by: None,
             listen: peer.listen,
             limits: peer.limits(),
             relay_limit: self.relay_mbit.unwrap_or(Options::RELAY_LIMIT),

@@ -77,6 +77,8 @@ pub struct OriginConfig {
     pub trusts_disk: bool,
     /// A game's `patchswarm.toml`, through which it reads the ledger in the store itself.
     pub settings: Option<PathBuf>,
+    /// The same, for a store that this machine may be unable to read. A read there stands in for `vouch`.
+    pub attested_by: Option<PathBuf>,
     /// Where it listens while it has no release to serve. By default, on the port that the game's ledger gives it.
     pub listen: Option<SocketAddr>,
     /// Its limits meanwhile.

@@ -11,6 +11,7 @@
 //! | `sources`, `readers` | read each game's ledger for its [keeper](patchswarm_runtime::GameKeeper) |
 //! | `import` | takes up the withdrawals that earlier programs have kept |
 
+mod attesting;
 mod config;
 mod error;
 mod follow;

@@ -31,7 +31,7 @@ pub(crate) fn watch_place(sources: &Sources, location: &Path, controls: &Control
 pub(crate) fn watch_store(sources: &Sources, store: &StoreAt, controls: &Controls) {
     let deliver = |round, read: &_| sources.store_read(store, round, read);
     match (store, &sources.configured) {
-        (StoreAt::Url(url), _) => {
+        (StoreAt::Direct(url) | StoreAt::Public(url), _) => {
             let mut file = LedgerFile::new(url);
             sources.keep_reading(controls, READ_EVERY, |round| {
                 file.read(controls).is_some_and(|it| deliver(round, &it))

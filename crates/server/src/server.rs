@@ -163,6 +163,9 @@ impl<'a> Server<'a> {
         catalog: &'scope impl Catalog,
     ) {
         self.spawn(scope, || self.scrub());
+        if let Some(settings) = self.config.origin.as_ref().and_then(|it| it.attested_by.as_ref()) {
+            self.spawn(scope, || crate::attesting::watch(self, settings));
+        }
         let mut running = BTreeMap::<PatchId, (Arc<Serving>, ScopedJoinHandle<()>)>::new();
         let mut steady_at = Instant::now();
         loop {

@@ -7,6 +7,8 @@
 //! 3. the channels that it follows;
 //! 4. that store's public URL;
 //! 5. the copies beside its manifests' URLs, or in the studio's own folders.
+//!
+//! A cache may answer for any URL but the direct one. A read there moves the origin on, and does not make it sure.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -15,7 +17,8 @@ use std::time::{Duration, Instant};
 
 use patchswarm_monitor::Monitor;
 use patchswarm_runtime::{
-    Controls, GameKeeper, KeeperStatus, Keepers, Source, SourceKind, SourceRead, without_password,
+    Controls, GameKeeper, KeeperStatus, Keepers, Source, SourceKind, SourceRead, is_url,
+    without_password,
 };
 use patchswarm_store::{Settings, Store};
 use patchswarm_trust::{Game, Ledger, WebUrl};
@@ -66,7 +69,8 @@ struct Place {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum StoreAt {
     Configured,
-    Url(PathBuf),
+    Direct(PathBuf),
+    Public(PathBuf),
 }
 
 /// How a path or URL is known among the sources.
@@ -97,7 +101,8 @@ impl Sources {
 
     /// Adds a channel or a copy, or says whose it has turned out to be.
     pub(crate) fn set_place(&self, location: &Path, kind: SourceKind, game: Option<&GameKeeper>) {
-        let (source, mut state) = (Source { name: name_of(location), kind }, lock(&self.state));
+        let source = Source { name: name_of(location), kind, is_direct: !is_url(location) };
+        let mut state = lock(&self.state);
         match state.places.iter_mut().find(|it| it.source == source) {
             Some(place) => place.game = game.cloned(),
             None => state.places.push(Place { source, game: game.cloned() }),
@@ -240,8 +245,10 @@ impl Sources {
                 places.iter().filter(|it| it.game.as_ref().is_none_or(|it| it.is(&game.keeper)));
             let own = Vec::from_iter(own.map(|it| it.source.clone()));
             game.store = self.store_of(game, memory.game(), &own);
-            let of_store =
-                |it| vec![Source { name: self.name_of_store(it), kind: SourceKind::Store }];
+            let of_store = |it: &StoreAt| {
+                let is_direct = !matches!(it, StoreAt::Public(_));
+                vec![Source { name: self.name_of_store(it), kind: SourceKind::Store, is_direct }]
+            };
             game.keeper.set_sources(game.store.as_ref().map_or(own, of_store));
         }
     }
@@ -252,13 +259,17 @@ impl Sources {
         }
         let named = known.newest.as_ref()?.keys().store.as_ref().filter(|_| self.is_origin)?;
         let follows = own.iter().any(|it| it.kind == SourceKind::Channel);
-        let url = named.direct.as_ref().or((!follows).then_some(&named.url))?;
-        Some(StoreAt::Url(WebUrl::parse(url).ok()?.inside(Store::LEDGER).to_string().into()))
+        let ledger_at =
+            |url| Some(WebUrl::parse(url).ok()?.inside(Store::LEDGER).to_string().into());
+        match &named.direct {
+            Some(direct) => ledger_at(direct).map(StoreAt::Direct),
+            None => ledger_at(&named.url).filter(|_| !follows).map(StoreAt::Public),
+        }
     }
 
     fn name_of_store(&self, store: &StoreAt) -> String {
         match (store, &self.configured) {
-            (StoreAt::Url(url), _) => name_of(url),
+            (StoreAt::Direct(url) | StoreAt::Public(url), _) => name_of(url),
             (StoreAt::Configured, Some((_, store))) => store.address().to_string(),
             (StoreAt::Configured, None) => String::new(),
         }

@@ -97,6 +97,7 @@ impl Serving<'_> {
         let host = Host::start(&config)?;
         host.address().into_iter().for_each(|it| (self.events)(Event::Listening(it)));
         let Some(mut origin) = origin else { return Ok(self.show_health_until_stopped()?) };
+        origin.attested_by = Some(settings);
         if origin.time_servers.is_empty() {
             origin.time_servers = config.settings.time_servers;
         }

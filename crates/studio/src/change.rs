@@ -1,9 +1,11 @@
 //! The one routine by which every command changes a game's ledger.
 //!
 //! A command reads the ledger's [`Home`], folds in what the origins hold, makes its change, signs and swaps.
-//! After a refusal or an error it reads again: if its change is in the history it has succeeded, and
-//! otherwise it starts over. Last it writes the copies, and asks each origin for a receipt.
+//! After a refusal or an error it reads again: if its change is in the history it only has that written once more,
+//! and otherwise it starts over. Last it writes the copies, and asks each origin for a receipt.
 
+mod folding;
+mod key_copies;
 mod origins;
 #[cfg(test)]
 mod tests;
@@ -11,8 +13,9 @@ mod tests;
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::unix_ms;
-use patchswarm_trust::{ChangeId, Draft, Game, Identity, Ledger, Origin, PatchId, Statement};
+use patchswarm_trust::{Draft, Game, Identity, Ledger, Origin, PatchId, Statement};
 
+pub use self::key_copies::KeyCopies;
 pub use self::origins::{Heard, OriginOutcome, Origins, Outcome};
 use crate::Error;
 
@@ -42,6 +45,11 @@ pub trait Home {
 
     /// Writes the copies that players and servers read, once the swap of `ledger` has succeeded.
     fn publish(&mut self, ledger: &Ledger) -> Result<(), Error>;
+
+    /// Only a named store has these. Its swap also proves that a ledger was the latest, which no folder's does.
+    fn key_copies(&self) -> Option<&KeyCopies> {
+        None
+    }
 }
 
 /// The outcome of a compare-and-swap.
@@ -77,6 +85,19 @@ pub struct Request<'a> {
     pub peers: &'a [Origin],
     /// How the origins get the change.
     pub delivery: Delivery,
+    /// Decides which copies the command believes.
+    pub purpose: Purpose,
+}
+
+/// What kind of change a command makes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Any but the others.
+    Ordinary,
+    /// Mends a restored store, so it folds in the copy beside the key too.
+    Repair,
+    /// Stops a key, so it takes no change of keys on an origin's word alone.
+    Revocation,
 }
 
 /// How the origins get a change.
@@ -114,12 +135,14 @@ struct Attempt<T> {
     ledger: Ledger,
     /// The origins of the home, which count if the ledger has no roster.
     origins: Vec<Origin>,
+    /// Whether the ledger was the home's latest at some time after the origins were heard.
+    was_the_latest: bool,
 }
 
 impl<'a> Request<'a> {
     /// Calls the roster's origins and the home's.
     pub fn new(signer: &'a Identity, delivery: Delivery) -> Self {
-        Self { signer, origins: &[], peers: &[], delivery }
+        Self { signer, origins: &[], peers: &[], delivery, purpose: Purpose::Ordinary }
     }
 }
 
@@ -152,12 +175,12 @@ pub fn change_with<T>(
             };
             Ok(Vec::from_iter(heard.held.iter().filter(is_a_fork).cloned()))
         };
-        let Ok(Attempt { value: forks, ledger, origins: listed }) =
+        let Ok(Attempt { value: forks, ledger, origins: listed, was_the_latest }) =
             commit(origins, home, request, forks)
         else {
             break;
         };
-        let attempt = Attempt { value: changed.value, ledger, origins: listed };
+        let attempt = Attempt { value: changed.value, ledger, origins: listed, was_the_latest };
         let crossed = [changed.crossed, forks].concat();
         changed = Changed { crossed, ..announce(attempt, origins, home, request) };
     }
@@ -171,16 +194,23 @@ fn commit<T>(
     mut edit: impl FnMut(&mut Draft, &Heard) -> Result<T, Error>,
 ) -> Result<Attempt<T>, Error> {
     swap_in(home, |home, copies| {
-        let heard = origins.hear(copies, request)?;
-        let mut draft = fold(copies, &heard, request.signer);
+        let beside_keys = home.key_copies().map_or_else(Vec::new, |it| it.of(&copies.game));
+        let heard = origins.hear(copies, &beside_keys, request)?;
+        let mut draft = folding::fold(copies, &beside_keys, &heard, request)?;
         home.begin(&mut draft)?;
         for (patch, withdrawal) in copies.withdrawals.iter().chain(&heard.withdrawals) {
             draft.take_withdrawal(*patch, withdrawal);
         }
         let value = edit(&mut draft, &heard)?;
         let signed = draft.sign(request.signer, unix_ms())?;
+        // With no origin to show what a restore has lost, only a fork lets its holders go on.
+        if request.purpose == Purpose::Repair && signed.keys().running_origins().count() == 0 {
+            return Ok((value, signed));
+        }
         // A command that is run again after an upload must ask for receipts for the ledger that was uploaded.
-        let repeated = copies.ledgers.iter().chain(&heard.held).filter(|it| signed.repeats(it));
+        let is_repeated =
+            |it: &&Ledger| signed.repeats(it) && it.renewed_ms() <= signed.renewed_ms();
+        let repeated = copies.ledgers.iter().chain(&heard.held).filter(is_repeated);
         Ok((value, repeated.max_by_key(|it| it.renewed_ms()).cloned().unwrap_or(signed)))
     })
 }
@@ -195,8 +225,9 @@ pub fn renew(
     mut check: impl FnMut(&Ledger, &Heard) -> Result<(), Error>,
 ) -> Result<Changed<()>, Error> {
     let mut origins = Origins::default();
-    let attempt = swap_in(home, |_, copies| {
-        let heard = origins.hear(copies, request)?;
+    let attempt = swap_in(home, |home, copies| {
+        let beside_keys = home.key_copies().map_or_else(Vec::new, |it| it.of(&copies.game));
+        let heard = origins.hear(copies, &beside_keys, request)?;
         let is_of_the_game = |it: &&Ledger| it.game().is_related_to(&copies.game);
         let all = || copies.ledgers.iter().chain(&heard.held).filter(is_of_the_game);
         let latest = all().max_by_key(|it| (it.change_count(), it.renewed_ms()));
@@ -217,42 +248,44 @@ pub fn renew(
     Ok(announce(attempt, &mut origins, home, request))
 }
 
-fn fold(copies: &Copies, heard: &Heard, signer: &Identity) -> Draft {
-    let stored = [&copies.ledgers[..], &heard.seen].concat();
-    let found = patchswarm_trust::Copies {
-        game: &copies.game,
-        signer: signer.id(),
-        stored: &stored,
-        held: &heard.held,
-    };
-    // Each attempt has an id of its own, so that a write which lands late is told from the next one.
-    Draft::merging(found, ChangeId::random(&mut rand::rng()))
-}
-
 /// Signs and swaps until one attempt is in the home.
+///
+/// A write that was refused or has failed may be there all the same, and may be there without being durable. So a read
+/// only shows that the change need not be made again. It counts once a swap that carries it has succeeded.
 fn swap_in<T>(
     home: &mut dyn Home,
     mut sign: impl FnMut(&mut dyn Home, &Copies) -> Result<(T, Ledger), Error>,
 ) -> Result<Attempt<T>, Error> {
     let (began, mut pause_ms) = (Instant::now(), PAUSE_MS_FIRST);
     let (mut copies, mut doubtful) = (home.read()?, Vec::<Attempt<T>>::new());
+    let mut failure = None;
     loop {
-        let (value, ledger) = sign(home, &copies)?;
-        let swapped = home.swap(&ledger);
-        let attempt = Attempt { value, ledger, origins: copies.origins };
-        let failure = match swapped {
-            Ok(Swap::Done) => return Ok(attempt),
-            Ok(Swap::Lost) => (began.elapsed() > CONTENTION_MAX).then_some(Error::Contended),
-            Err(error) => Some(error),
-        };
-        doubtful.push(attempt);
+        let mut found = doubtful.iter().enumerate();
+        if let Some((at, carrier)) =
+            found.find_map(|(at, it)| Some((at, copies.carrier_of(&it.ledger)?)))
+        {
+            match home.swap(carrier).map_err(|error| Error::InDoubt(error.into()))? {
+                Swap::Done => return Ok(doubtful.swap_remove(at)),
+                Swap::Lost if began.elapsed() > CONTENTION_MAX => {
+                    return Err(Error::InDoubt(Error::Contended.into()));
+                }
+                Swap::Lost => {}
+            }
+        } else {
+            failure.map_or(Ok(()), Err)?;
+            let (value, ledger) = sign(home, &copies)?;
+            let swapped = home.swap(&ledger);
+            let attempt = Attempt { value, ledger, origins: copies.origins, was_the_latest: false };
+            failure = match swapped {
+                Ok(Swap::Done) => return Ok(Attempt { was_the_latest: true, ..attempt }),
+                Ok(Swap::Lost) => (began.elapsed() > CONTENTION_MAX).then_some(Error::Contended),
+                Err(error) => Some(error),
+            };
+            doubtful.push(attempt);
+        }
         std::thread::sleep(Duration::from_millis(rand::random_range(0..pause_ms)));
         pause_ms = PAUSE_MS_MAX.min(pause_ms * 2);
         copies = home.read().map_err(|error| Error::InDoubt(error.into()))?;
-        if let Some(landed) = doubtful.iter().position(|it| copies.have(&it.ledger)) {
-            return Ok(doubtful.swap_remove(landed));
-        }
-        failure.map_or(Ok(()), Err)?;
     }
 }
 
@@ -262,21 +295,29 @@ fn announce<T>(
     home: &mut dyn Home,
     request: &Request,
 ) -> Changed<T> {
-    let Attempt { value, ledger, origins: of_the_home } = attempt;
+    let Attempt { value, ledger, origins: of_the_home, was_the_latest } = attempt;
     let unpublished = home.publish(&ledger).err();
     let roster = Vec::from_iter(ledger.keys().running_origins());
     let required = if roster.is_empty() { of_the_home } else { roster };
+    if let Some(key_copies) = home.key_copies() {
+        key_copies.advance(&ledger, request);
+        if was_the_latest && request.signer.id() == ledger.game().owner() {
+            origins.attest(&ledger);
+        }
+    }
     let receipts = origins.tell(&ledger, request.delivery);
     let (crossed, peers) = (Vec::new(), request.peers.to_vec());
     Changed { value, ledger, receipts, unpublished, crossed, required, peers }
 }
 
 impl Copies {
+    /// A copy that has this ledger's change, and that can be written over the first without loss.
     /// A renewal adds no change to the history, so its time is compared too.
-    fn have(&self, ledger: &Ledger) -> bool {
+    fn carrier_of(&self, ledger: &Ledger) -> Option<&Ledger> {
         let is_renewal = ledger.renewed_ms() > ledger.signed_ms();
         let is_as_fresh = |it: &Ledger| !is_renewal || it.renewed_ms() >= ledger.renewed_ms();
-        self.ledgers.iter().any(|it| it.has_seen(ledger.change()) && is_as_fresh(it))
+        let has_it = |it: &&Ledger| it.has_seen(ledger.change()) && is_as_fresh(it);
+        self.ledgers.iter().filter(has_it).find(|it| it.follows(&self.ledgers[0]))
     }
 }
 

@@ -42,8 +42,7 @@ pub fn grant(
 fn enter(draft: &mut Draft, name: &str, key: PeerId, file: &Path) -> Result<(), Error> {
     let (keys, grant) = (draft.keys(), GrantedKey { name: name.into(), role: KeyRole::Push });
     let has_another_job = draft.game().has_owner(key)
-        || keys.admission == Some(key)
-        || keys.origins.iter().any(|it| it.key == key)
+        || keys.has_server_key(key)
         || keys.grants.get(&key).is_some_and(|it| *it != grant);
     let mut others = keys.grants.iter().filter(|(id, _)| **id != key && !keys.has_ended(**id));
     if name.parse::<PeerId>().is_ok() {

@@ -8,7 +8,7 @@
 //! | sign a game's build, or a plain patch | [`release`](fn@release), [`publish`](fn@publish) |
 //! | put a release on a channel, and keep that from expiring | [`promote`](fn@promote), [`renew`](fn@renew) |
 //! | stop, change or open a release | [`withdraw`](fn@withdraw), [`amend`](fn@amend), [`unlock`](fn@unlock) |
-//! | attest to an origin that has no source | [`vouch`](fn@vouch) |
+//! | attest to an origin that cannot read the ledger itself | [`vouch`](fn@vouch) |
 //! | mend a fork or a restored store, and import earlier files | [`repair`](fn@repair) |
 //! | give a build machine a key, or stop one | [`grant`](fn@grant), [`revoke`](fn@revoke) |
 //! | sign a list of seeders | [`list_seeders`] |
@@ -67,5 +67,5 @@ pub use subject::{Chosen, Report, Selection, Upload};
 pub use telling::{Announcement, Told};
 pub use ticket::{TicketOptions, issue_ticket};
 pub use unlock::{UnlockOptions, unlock};
-pub use vouch::{Vouched, vouch};
+pub use vouch::{Vouched, vouch, vouch_in_store};
 pub use withdraw::withdraw;

@@ -50,7 +50,8 @@ pub fn repair(options: &RepairOptions) -> Result<Repaired, Error> {
     let (changed, written) = match &options.given {
         Some(given) => repair_folders(given, options, &key)?,
         None => {
-            let mut store = NamedStore::open(options.config.as_deref())?;
+            let mut store =
+                NamedStore::open(options.config.as_deref())?.signed_with([&*options.publisher_key]);
             if let Ok(ledger) = store.ledger() {
                 ensure_not_granted(&ledger, &key)?;
             }
@@ -96,8 +97,7 @@ fn repair_folders(
     // A channel that a fork has left with no release is repaired all the same.
     let live = given.live().ok().map(|it| it.manifest);
     let origins = live.as_ref().map_or(&[][..], |it| &it.terms().origins);
-    let request =
-        Request { signer: key, origins, peers: &options.peers, delivery: Delivery::AtOnce };
+    let request = Request { origins, peers: &options.peers, ..Request::new(key, Delivery::AtOnce) };
     let changed = change(&mut folders, &request, |draft, _| {
         live.iter().for_each(|it| roster::begin(draft, it));
         Ok(())

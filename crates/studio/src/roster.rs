@@ -89,6 +89,23 @@ pub(crate) fn apply_to(draft: &mut Draft, manifest: &Manifest) {
     }
 }
 
+/// Gives a release the mirror `new` in place of `old`, if it has that.
+pub(crate) fn replace_mirror(draft: &mut Draft, manifest: &Manifest, old: &str, new: &str) {
+    let Terms { origins, mut mirrors, .. } = terms_of(draft, manifest);
+    if let Some(at) = mirrors.iter().position(|it| it == old) {
+        match mirrors.iter().any(|it| it == new) {
+            true => _ = mirrors.remove(at),
+            false => mirrors[at] = new.into(),
+        }
+        let mut servers = draft.servers(manifest.id()).cloned().unwrap_or_default();
+        servers.former_mirrors.retain(|it| it != old && it != new);
+        servers.former_mirrors.insert(0, old.into());
+        servers.former_mirrors.truncate(patchswarm_trust::LISTED_MAX);
+        let origins = origins.into_iter().map(|it| it.address).collect();
+        draft.set_servers(manifest.id(), Servers { origins, mirrors, ..servers });
+    }
+}
+
 /// Notes that an origin has been added or moved.
 pub(crate) fn bind(draft: &mut Draft, origin: &Origin) {
     let mut running = Vec::from_iter(draft.keys().running_origins());

@@ -294,7 +294,7 @@ pub(crate) fn label(manifest: &Manifest) -> String {
     label_of(manifest.id(), version(manifest).as_deref())
 }
 
-fn label_of(patch: PatchId, version: Option<&str>) -> String {
+pub(crate) fn label_of(patch: PatchId, version: Option<&str>) -> String {
     let id = format!("{patch:.ID_DIGITS_MIN$}");
     version.map_or_else(|| id.clone(), |name| format!("{name} ({id})"))
 }

@@ -53,10 +53,9 @@ impl Act<'_> {
         let origins = [self.manifest.terms().origins.clone(), former].concat();
         let peers = Vec::from_iter(self.peers.iter().filter(|it| self.is_an_origin(it)).cloned());
         let request = Request {
-            signer: self.signer,
             origins: &origins,
             peers: &peers,
-            delivery: Delivery::AtOnce,
+            ..Request::new(self.signer, Delivery::AtOnce)
         };
         change::change(home, &request, |draft, heard| {
             if let Some(name) = self.live_on
@@ -65,7 +64,7 @@ impl Act<'_> {
                 return Err(Error::ChannelWentOn(name.into()));
             }
             roster::begin(draft, self.manifest);
-            edit(draft, heard)
+            edit(draft, heard).inspect(|_| draft.withdraw_the_build_of(self.manifest))
         })
     }
 
@@ -111,6 +110,17 @@ impl Act<'_> {
 }
 
 impl Announcement {
+    /// For a change to a release whose manifest is not at hand. It has a failure until every origin of the game has
+    /// given a receipt.
+    pub(crate) fn of_the_roster<T>(changed: Changed<T>) -> (T, Self) {
+        let unconfirmed = changed.lack_of_receipts();
+        let Changed { value, ledger, receipts, unpublished, .. } = changed;
+        let told =
+            |OriginOutcome { origin, outcome, .. }| Told { origin, outcome, has_moved: false };
+        let told = receipts.into_iter().map(told).collect();
+        (value, Self { ledger, told, failure: unpublished.or(unconfirmed) })
+    }
+
     /// Fails the command, unless an earlier failure has.
     pub(crate) fn fail(&mut self, failure: Option<Error>) {
         self.failure = self.failure.take().or(failure);
@@ -134,7 +144,7 @@ impl Announcement {
             lacking.iter().map(|(origin, outcome)| format!("{} {outcome}", origin.address));
         let mut advice = Vec::new();
         let has = |wanted: fn(&Outcome) -> bool| lacking.iter().any(|it| wanted(&it.1));
-        if has(|it| matches!(it, Outcome::AwaitsSource(_))) {
+        if has(|it| matches!(it, Outcome::AwaitsSource(_) | Outcome::AwaitsUpload(_))) {
             advice.push(
                 "upload or copy the files that this command has written there, and purge any cache"
                     .into(),

@@ -52,16 +52,8 @@ pub(crate) fn unlock_in(
     key_file: &Path,
     options: &UnlockOptions,
 ) -> Result<(bool, Announcement), Error> {
-    // The key of a push follows from the publisher's key that signed it.
-    let key = match files::read_key(key_file) {
-        Ok(signer) if signer.id() == act.manifest.publisher() => {
-            unlock_key(&signer, act.manifest.salt())
-        }
-        _ if options.key.is_none() => return Err(Error::NotTheUnlockKey(key_file.into())),
-        _ => files::read_unlock_key(key_file)?,
-    };
     let (patch, began) = (act.manifest.id(), Instant::now());
-    ensure_opens(act.manifest, key, key_file)?;
+    let key = opening_key(act.manifest, key_file, options.key.is_some())?;
     let changed = loop {
         let attempt = act.change(home, |draft, heard| {
             placing::ensure_stands(draft, patch)?;
@@ -94,13 +86,18 @@ pub(crate) fn unlock_in(
     Ok((has_ended, announcement))
 }
 
-/// The wrong key may be next month's, and signing it would give that release away.
-fn ensure_opens(manifest: &Manifest, key: UnlockKey, file: &Path) -> Result<(), Error> {
+/// The key of a push follows from the publisher's key that pushed it, which is not the manifest's once a later owner has
+/// signed it again. Otherwise a file that `is_named` must hold the key itself. The wrong key may be next month's, and
+/// signing it would give that release away.
+fn opening_key(manifest: &Manifest, file: &Path, is_named: bool) -> Result<UnlockKey, Error> {
     let published = Manifest::from_bytes(&manifest.to_bytes()).expect("it has been read before");
     let is_sealed = |key| Release::maybe_sealed(published.clone(), key).map(|it| it.is_sealed());
-    match (is_sealed(None)?, is_sealed(Some(key))?) {
-        (false, _) => Err(Error::NotSealed),
-        (true, true) => Err(Error::NotTheUnlockKey(file.into())),
-        (true, false) => Ok(()),
+    if !is_sealed(None)? {
+        return Err(Error::NotSealed);
     }
+    let key = match files::read_key(file).map(|it| unlock_key(&it, manifest.salt())) {
+        Ok(derived) if !is_named || !is_sealed(Some(derived))? => derived,
+        _ => files::read_unlock_key(file)?,
+    };
+    if is_sealed(Some(key))? { Err(Error::NotTheUnlockKey(file.into())) } else { Ok(key) }
 }

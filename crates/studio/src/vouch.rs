@@ -1,17 +1,19 @@
-//! `vouch`: the owner's attestation to origins that have no source to read.
+//! `vouch`: the owner's attestation to origins that cannot read the ledger past every cache.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{Answer, Lack, OriginCalls, OriginReport};
-use patchswarm_trust::{Ledger, Origin};
+use patchswarm_trust::{Identity, Ledger, Origin};
 
-use crate::change::Outcome;
-use crate::subject::{Selection, Subject};
+use crate::change::{Delivery, Origins, Outcome, Request, change_with};
+use crate::store::NamedStore;
+use crate::subject::{Selection, Subject, ensure_owns};
 use crate::telling::Told;
 use crate::{Error, roster};
 
 /// A deployment script may have started an origin a moment ago.
 const START_WAIT: Duration = Duration::from_secs(5);
+const ASK_EVERY: Duration = Duration::from_millis(500);
 
 /// What the origins have answered to an attestation.
 #[derive(Debug)]
@@ -22,8 +24,8 @@ pub struct Vouched {
     pub failure: Option<Error>,
 }
 
-/// Tells the origins of a release what the studio's folders hold, so that one with no source confirms releases
-/// until its machine reboots.
+/// Tells the origins of a release what the studio's folders hold, so that one that cannot read the ledger
+/// itself confirms releases until its machine reboots.
 pub fn vouch(selection: &Selection) -> Result<Vouched, Error> {
     let mut subject = Subject::open(selection, &[], false)?;
     let patch = subject.manifest.id();
@@ -42,13 +44,41 @@ pub fn vouch(selection: &Selection) -> Result<Vouched, Error> {
     let required = ledger.as_ref().map_or(origins, |it| roster::origins_of(&subject.manifest, it));
     let answers = calls.attest(ledger.as_ref());
     let told = Vec::from_iter(required.into_iter().map(|origin| answer_of(origin, &answers)));
-    let unsure = told.iter().filter(|it| it.outcome != Outcome::Receipt);
-    let unsure = Vec::from_iter(unsure.map(|it| format!("{} {}", it.origin.address, it.outcome)));
     let failure = match withdrawal {
         Some(reason) => Some(patchswarm_runtime::Error::Withdrawn(reason.into()).into()),
-        None => (!unsure.is_empty()).then(|| Error::NotVouched(unsure.join(", "))),
+        None => lack_of_sureness(&told),
     };
     Ok(Vouched { told, failure })
+}
+
+/// The same for every origin of a game in a store. The one routine attests whatever the owner has swapped in.
+pub fn vouch_in_store(store: &mut NamedStore, owner: &Identity) -> Result<Vouched, Error> {
+    let (mut origins, began) = (Origins::default(), Instant::now());
+    let request = Request::new(owner, Delivery::AtOnce);
+    loop {
+        let changed =
+            change_with(&mut origins, store, &request, |draft, _| ensure_owns(draft, owner))?;
+        let answer_of = |origin: Origin| {
+            let outcome = match changed.receipts.iter().find(|it| it.origin == origin) {
+                Some(it) if it.is_sure => Outcome::Receipt,
+                Some(it) if it.outcome == Outcome::Receipt => Outcome::Unsure,
+                answer => answer.map_or(Outcome::NoAnswer, |it| it.outcome.clone()),
+            };
+            Told { origin, outcome, has_moved: false }
+        };
+        let told = Vec::from_iter(changed.ledger.keys().running_origins().map(answer_of));
+        let failure = lack_of_sureness(&told);
+        if failure.is_none() || began.elapsed() > START_WAIT {
+            return Ok(Vouched { told, failure });
+        }
+        std::thread::sleep(ASK_EVERY);
+    }
+}
+
+fn lack_of_sureness(told: &[Told]) -> Option<Error> {
+    let unsure = told.iter().filter(|it| it.outcome != Outcome::Receipt);
+    let unsure = Vec::from_iter(unsure.map(|it| format!("{} {}", it.origin.address, it.outcome)));
+    (!unsure.is_empty()).then(|| Error::NotVouched(unsure.join(", ")))
 }
 
 /// The ledger that has all that the folders and the origins hold. A new one is signed only if no copy has it all.

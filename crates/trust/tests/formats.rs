@@ -353,7 +353,6 @@ fn ledger() -> Ledger {
         }),
         amnesties: [Amnesty { from_ms: 6, until_ms: 7 }].into(),
         provenance: patchswarm_trust::Provenance {
-            origins_set_by: Some(ChangeId([1; 16])),
             derived: [(PeerId([4; 32]), PeerId([33; 32]))].into(),
             ..Default::default()
         },
@@ -413,13 +412,14 @@ fn ledger_and_channel_files() {
         &[1, 6, 7],
         &[1], set_by,
     ].concat();
-    let provenance = [&[1], set_by, &[0, 0, 1], &[4; 32], &[33; 32]].concat();
+    let provenance = [&[1], set_by, &[1], set_by, &[1], set_by, &[1], &[4; 32], &[33; 32]].concat();
     #[rustfmt::skip]
     let body = [
         &game_bytes[..], &keys, &sign(&[b"patchswarm ledger keys\n", &game_bytes, &keys, &provenance]),
         &provenance,
         &[27; 16], &[16], set_by,
         &[1], patch, b"\x01\x02no", &sign(&[b"patchswarm statement\n", patch, b"\x01\x02no"]),
+        &[0],
         b"\x01\x01c", set_by, &[1], patch, &[1], &[8; 32], &[9, 1], &[31; 32], &[32; 32],
         &[1], &[10; 32], &[0, 11, 12, 29, 1, 13],
         &[1], &[14; 8], &[1], &[15; 24], &[16],

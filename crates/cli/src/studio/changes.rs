@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 
 use clap::Args;
+use patchswarm_runtime::files;
+use patchswarm_studio::named::NamedStore;
 use patchswarm_studio::{Amendment, OriginMove, Report, Selection, UnlockOptions, Upload, parse};
 use patchswarm_trust::Origin;
 use serde_json::json;
@@ -91,10 +93,13 @@ pub(crate) struct UnlockArgs {
 
 #[derive(Debug, Args)]
 pub(crate) struct VouchArgs {
-    /// The release's manifest, or a channel on which it is live
-    manifest: PathBuf,
-    /// The game's publisher.key
+    /// The release's manifest, or a channel on which it is live; leave it out for a game in a store
+    manifest: Option<PathBuf>,
+    /// The settings of a game in a store [default: patchswarm.toml]
     #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The game's publisher.key
+    #[arg(long, value_name = "FILE", default_value = named::PUBLISHER_KEY)]
     publisher_key: PathBuf,
 }
 
@@ -139,9 +144,19 @@ pub(crate) fn unlock(args: UnlockArgs) -> Result<(), Failure> {
 }
 
 pub(crate) fn vouch(args: VouchArgs) -> Result<(), Failure> {
-    let VouchArgs { manifest, publisher_key } = args;
-    let vouched =
-        patchswarm_studio::vouch(&Selection { manifest, publisher_key, ..Selection::default() })?;
+    let VouchArgs { manifest, config, publisher_key } = args;
+    let vouched = match manifest {
+        Some(manifest) => patchswarm_studio::vouch(&Selection {
+            manifest,
+            config,
+            publisher_key,
+            ..Selection::default()
+        }),
+        None => {
+            let mut store = NamedStore::open(config.as_deref())?.signed_with([&*publisher_key]);
+            patchswarm_studio::vouch_in_store(&mut store, &files::read_key(&publisher_key)?)
+        }
+    }?;
     print_told(&vouched.told);
     finish(vouched.failure)
 }

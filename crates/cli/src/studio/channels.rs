@@ -115,8 +115,9 @@ pub(crate) fn promote(args: PromoteArgs) -> Result<(), Failure> {
         };
         let key = files::read_key(&args.publisher_key)?;
         let previous = args.previous_key.as_deref().map(files::read_key).transpose()?;
-        let (mut store, version) =
-            (NamedStore::open(args.config.as_deref())?, args.manifest.to_string_lossy());
+        let keys = [&*args.publisher_key].into_iter().chain(args.previous_key.as_deref());
+        let mut store = NamedStore::open(args.config.as_deref())?.signed_with(keys);
+        let version = args.manifest.to_string_lossy();
         let promoted = patchswarm_studio::named::promote(
             &mut store,
             &version,
@@ -207,7 +208,7 @@ fn print_promotion(promotion: &Promotion) {
 pub(crate) fn renew(args: RenewArgs) -> Result<(), Failure> {
     let RenewArgs { channel, config, key, live_at, origins_down } = args;
     let Some(channel) = channel else {
-        let mut store = NamedStore::open(config.as_deref())?;
+        let mut store = NamedStore::open(config.as_deref())?.signed_with([&*key]);
         let ledger = patchswarm_studio::renew_in_store(&mut store, &files::read_key(&key)?)?;
         for (file, _) in ledger.channels() {
             let until = ledger.expires_ms(file).map_or("never".into(), named::time);

@@ -169,7 +169,8 @@ pub(crate) struct ListArgs {
 
 impl SignedArgs {
     pub(super) fn open(&self) -> Result<(NamedStore, Identity), Failure> {
-        Ok((NamedStore::open(Some(&self.game.config))?, files::read_key(&self.publisher_key)?))
+        let store = NamedStore::open(Some(&self.game.config))?.signed_with([&*self.publisher_key]);
+        Ok((store, files::read_key(&self.publisher_key)?))
     }
 }
 

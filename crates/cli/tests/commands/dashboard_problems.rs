@@ -130,6 +130,7 @@ fn a_live_manifest_that_has_gone_from_the_web_is_a_problem_until_it_is_back() {
     promote(&launch, 1, "");
     let mut origin = origin(&launch, &format!("{}/{LIVE}", site(&launch)), "");
     let (dashboard, bytes) = (Site::of(&mut origin), launch.read(manifest));
+    crate::following::vouch_for(&mut origin, &launch, LIVE);
     dashboard.wait_until(|it| it.json("/api/overview")["verdict"] == "fine");
     fs::remove_file(launch.path(manifest)).unwrap();
     dashboard.wait_until(|it| kinds(it) == json!(["channel_failed"]));

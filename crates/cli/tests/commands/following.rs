@@ -30,6 +30,12 @@ pub(crate) fn origin(launch: &Launch, channels: &str, options: &str) -> Process 
     Process::spawn(launch.command(&format!("{line} {listen} {options}")))
 }
 
+/// An origin that follows a URL confirms nothing until this.
+pub(crate) fn vouch_for(origin: &mut Process, launch: &Launch, channel: &str) {
+    origin.contact();
+    launch.succeed(&format!("vouch {channel} --publisher-key r1/publisher.key"));
+}
+
 /// A test may have moved the manifest aside.
 pub(crate) fn id(launch: &Launch, number: u8) -> String {
     let read = |kind| read_manifest(&launch.path(&format!("r{number}/public/release.{kind}")));
@@ -104,6 +110,7 @@ fn an_origin_and_a_seeder_live_through_releases_a_rollback_and_a_new_key_with_no
         assert_holds(&launch, "game", build);
     };
     expect(&mut seeder, "matched", &launch, 1);
+    vouch_for(&mut origin, &launch, LIVE);
     assert_gives("v1");
 
     hand_over(&launch);
@@ -301,8 +308,7 @@ fn a_lone_origin_with_an_empty_disk_says_no_yes_once_its_channel_has_expired() {
     withdraw(&launch, 1);
     launch.write("shift", [0; 16]);
     let_eight_days_pass(&launch);
-    let mut origin =
-        origin(&launch, &format!("{}/cache/{LIVE}", site(&launch)), "--clock-shift shift");
+    let mut origin = origin(&launch, &format!("cache/{LIVE}"), "--clock-shift shift");
     expect(&mut origin, "started", &launch, 1);
     assert_eq!(waits(update(&launch, "copy", "--clock-shift shift --ask-for 1s")), "origin_unsure");
     assert!(!launch.has("game/pak"));
@@ -343,7 +349,8 @@ fn a_hotfix_keeps_a_players_download_and_its_withdrawn_base_still_fills_a_new_or
     add_release(&launch, 3, "--open --keys r2 --base r2/public");
     let url = format!("{}/{LIVE}", site(&launch));
     promote(&launch, 1, "");
-    let first = origin(&launch, &url, "");
+    let mut first = origin(&launch, &url, "");
+    vouch_for(&mut first, &launch, LIVE);
     let (input, mut orders) = std::io::pipe().unwrap();
     let options = format!("{} --down-mbit 3 --commands --json --listen 127.0.0.1:0", pin(&launch));
     let mut command = launch.command(&format!("update {url} --install game {options}"));
@@ -367,7 +374,8 @@ fn a_hotfix_keeps_a_players_download_and_its_withdrawn_base_still_fills_a_new_or
     fs::remove_dir_all(launch.path("store")).unwrap();
     withdraw(&launch, 1);
     promote(&launch, 3, "--earlier 0");
-    let _second = origin(&launch, &url, "");
+    let mut second = origin(&launch, &url, "");
+    vouch_for(&mut second, &launch, LIVE);
     fs::remove_dir_all(launch.path("game")).unwrap();
     assert_gives(&launch, &url, "v3");
 }
@@ -403,6 +411,7 @@ fn a_site_with_one_folder_of_objects_serves_a_hotfix_and_its_rollback() {
         upload(number, number);
         promote(number);
         expect(&mut origin, "started", &launch, number);
+        vouch_for(&mut origin, &launch, &format!("www/{LIVE}"));
         assert_gives(&launch, &url, &format!("v{number}"));
     }
     launch.succeed(&format!("withdraw www/2/release.manifest {key}"));

@@ -185,17 +185,24 @@ impl Launch {
         self.start(&format!("seed pub/patch.manifest {file} {options}"))
     }
 
-    /// Returns once it listens. What servers have noted beside the patch is deleted first, so that it
-    /// knows of a withdrawal only by its state folder, or by being told.
+    /// Returns once it listens. What servers have noted beside the patch is deleted first, and it does not take `pub/`
+    /// for the studio's folder. So it knows of a withdrawal only by its state folder, or by being told.
     pub(crate) fn origin(&self) -> Process {
-        let files = fs::read_dir(&self.folder).unwrap().map(|it| it.unwrap().path());
-        let notes = files.filter(|it| it.extension().is_some_and(|it| it == "withdrawn"));
-        notes.for_each(|note| fs::remove_file(note).unwrap());
-        let line = "origin pub/patch.manifest patch --key pub/origin-0.key --json";
+        self.delete_markers();
+        let (key, aside) = (self.path("pub/publisher.key"), self.path("publisher.aside"));
+        let is_hidden = fs::rename(&key, &aside).is_ok();
+        let line = "origin pub/patch.manifest patch --key pub/origin-0.key --trust-disk --json";
         let listen = format!("--listen 127.0.0.1:{}", self.port);
         let mut origin = Process::spawn(self.command(&format!("{line} {listen}")));
         origin.expect("started");
+        is_hidden.then(|| fs::rename(aside, key).unwrap());
         origin
+    }
+
+    pub(crate) fn delete_markers(&self) {
+        let files = fs::read_dir(&self.folder).unwrap().map(|it| it.unwrap().path());
+        let notes = files.filter(|it| it.extension().is_some_and(|it| it == "withdrawn"));
+        notes.for_each(|note| fs::remove_file(note).unwrap());
     }
 
     /// The same, for an origin that may open only so many files and sockets.

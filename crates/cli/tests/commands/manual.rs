@@ -253,7 +253,7 @@ fn the_manuals_commands_deliver_a_plain_file() {
 fn the_manuals_commands_ship_and_roll_back_without_a_store() {
     let mut reader = Reader::with_builds(&["game-1.0", "game-1.1"]);
     reader.run_all(&commands::<3>(NO_STORE, "The first release"));
-    reader.run_all(&commands::<4>(NO_STORE, "Servers"));
+    reader.run_all(&commands::<5>(NO_STORE, "Servers"));
     reader.assert_live_gives("1.0");
     reader.run_all(&commands::<2>(NO_STORE, "Later releases"));
     reader.assert_live_gives("1.1");

@@ -478,6 +478,7 @@ fn init_copies_in_a_release_that_lies_outside_the_site() {
     fs::remove_dir_all(game.launch.path("r1/public")).unwrap();
     game.launch.copy("r1", "keys");
     let _origin = game.origin(&["live"]);
+    game.succeed("vouch");
     game.assert_gives("live", "1");
 }
 
@@ -755,6 +756,7 @@ fn init_imports_a_site_and_its_players_carry_on() {
     game.launch.copy("r1", "keys");
 
     let _origin = game.origin(&["live"]);
+    game.succeed("vouch");
     game.assert_gives("live", "2");
     game.start("promote 1 --to live").expect_failure(11, "withdrawn");
     assert!(game.push("3", "live")["base_bytes"].as_u64().unwrap() >= 300_000);

@@ -88,7 +88,7 @@ fn assert_warns(site: &Site, name: &str, cause: &str) {
 }
 
 #[test]
-fn with_a_named_store_an_origin_reboots_with_nobodys_help() {
+fn with_a_direct_url_an_origin_reboots_with_nobodys_help_and_without_one_it_waits_for_the_owner() {
     for has_direct_url in [true, false] {
         let hosted = Hosted::new(has_direct_url);
         for has_lost_its_disk in [false, false, true] {
@@ -97,6 +97,15 @@ fn with_a_named_store_an_origin_reboots_with_nobodys_help() {
                 fs::remove_dir_all(hosted.game.launch.path("origin")).unwrap();
             }
             let (_origin, site) = hosted.follower("");
+            if !has_direct_url {
+                assert_warns(&site, "unsure", "a cache may have answered");
+                assert_eq!(waits(hosted.update("www", "--ask-for 1s")), "origin_unsure");
+                hosted.game.succeed(if has_lost_its_disk {
+                    "vouch"
+                } else {
+                    "promote 1 --to live"
+                });
+            }
             site.wait_until(|it| warnings(it).is_empty());
             hosted.update("www", "").expect_success();
         }

@@ -65,7 +65,7 @@ fn a_follower_carries_a_sealed_release_and_a_waiting_update_installs_it_once_it_
         pin(&launch),
         launch.port
     )));
-    follower.expect("started");
+    crate::following::vouch_for(&mut follower, &launch, LIVE);
     let before = status(&launch, LIVE);
     assert_eq!((&before["sealed"], &before["download_bytes"]), (&json!(true), &json!(100_000)));
 

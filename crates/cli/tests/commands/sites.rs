@@ -27,7 +27,8 @@ fn a_copied_hotfix_brings_its_bases_objects_and_fills_a_new_origin() {
     launch.succeed(&copy(2));
     ["r1/public", "r2/public"].iter().for_each(|it| fs::remove_dir_all(launch.path(it)).unwrap());
     let url = format!("{}/www/live.channel", site(&launch));
-    let _origin = origin(&launch, &url, "");
+    let mut origin = origin(&launch, &url, "");
+    crate::following::vouch_for(&mut origin, &launch, "www/live.channel");
     assert_gives(&launch, &url, "v2");
 }
 

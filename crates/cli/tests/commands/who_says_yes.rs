@@ -190,7 +190,6 @@ fn a_handover_that_comes_during_an_update_is_remembered() {
 
 /// See journal/bugs/a-lone-origin-with-an-empty-disk-says-yes.md.
 #[test]
-#[should_panic(expected = "known issue: a new follower believes a stale channel")]
 fn a_lone_follower_with_a_new_disk_and_a_stale_channel_says_no_yes() {
     let launch = studio("--open");
     promote(&launch, 1, "");
@@ -200,8 +199,7 @@ fn a_lone_follower_with_a_new_disk_and_a_stale_channel_says_no_yes() {
     fs::remove_dir_all(launch.path("store")).unwrap();
     let mut second = following::origin(&launch, &stale, "");
     second.expect("progress");
-    let (code, _) = update(&launch, &stale, "--ask-for 20s").end();
-    assert_ne!(code, Some(0), "known issue: a new follower believes a stale channel");
+    assert_eq!(crate::only_a_yes::waits(update(&launch, &stale, "--ask-for 2s")), "origin_unsure");
 }
 
 #[test]

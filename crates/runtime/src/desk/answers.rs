@@ -140,6 +140,8 @@ impl Session {
                     Some(bytes) => Some(check(bytes).await?),
                     None => None,
                 };
+                // It counts only once the sources have been read, and the origin may just have started.
+                self.settle(&keeper, || keeper.is_sure() || keeper.awaits_attestation()).await;
                 keeper.take_attestation(&Handed { caller, game, ledger: ledger.as_ref() });
                 ledger
             }
@@ -194,20 +196,23 @@ impl Session {
         if self.is_studio {
             keeper.retry_saving().await;
         }
-        let (round, began) = (self.keepers.ask_for_reads(), Instant::now());
-        let mut lack = loop {
-            let is_over = keeper.has_settled(round) || began.elapsed() > SETTLE_MAX;
-            match keeper.lack(ledger) {
-                Some(_) if !is_over => sleep(SETTLE_CHECK).await,
-                lack => break lack,
-            }
-        };
+        self.settle(keeper, || keeper.lack(ledger).is_none()).await;
+        let mut lack = keeper.lack(ledger);
+        let has_the_withdrawals = ledger.is_some_and(|it| keeper.has_saved_the_withdrawals_of(it));
         let OriginReport { is_sure, sources, channels, served, .. } =
             self.report_for_this_caller(keeper, game);
-        if let Some(Lack::NotInSource(names)) = &mut lack {
+        if let Some(Lack::NotInSource(names) | Lack::NotUploaded(names)) = &mut lack {
             *names = sources;
         }
-        Receipt { lack, is_sure, channels, served }
+        Receipt { lack, is_sure, has_the_withdrawals, channels, served }
+    }
+
+    /// Has the sources read out of turn, and waits for them and the disk unless the answer `is_ready` sooner.
+    async fn settle(&self, keeper: &GameKeeper, is_ready: impl Fn() -> bool) {
+        let (round, began) = (self.keepers.ask_for_reads(), Instant::now());
+        while !is_ready() && !keeper.has_settled(round) && began.elapsed() < SETTLE_MAX {
+            sleep(SETTLE_CHECK).await;
+        }
     }
 }
 

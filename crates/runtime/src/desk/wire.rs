@@ -15,7 +15,7 @@ use super::delta::Delta;
 use crate::{Offer, Receipt};
 
 /// The name of such a call. Any change to these messages needs a new number.
-pub(super) const PROTOCOL: &[u8] = b"patchswarm/desk/1";
+pub(super) const PROTOCOL: &[u8] = b"patchswarm/desk/2";
 
 /// Each frame has so many bytes of a message, after one that says whether it is the last.
 const PIECE_LEN: usize = 16 << 10;

@@ -39,6 +39,8 @@ pub struct Receipt {
     pub lack: Option<Lack>,
     /// Whether it confirms releases.
     pub is_sure: bool,
+    /// Whether it has synced every withdrawal in the ledger. It may have, though it has not taken the ledger.
+    pub has_the_withdrawals: bool,
     /// The names of the game's channels whose releases it serves.
     pub channels: Vec<String>,
     /// The game's releases that it has whole, and is serving.
@@ -60,9 +62,12 @@ pub enum Lack {
     /// It may have lost changes with its disk.
     #[error("it has not read its source since it started, and nobody has run `patchswarm vouch`")]
     Unsure,
-    /// None of these sources has the ledger. A caller that has no key of the game is not told their names.
+    /// It has synced the ledger, but none of these sources has it. A caller that has no key of the game is not told their names.
     #[error("its source does not have the ledger yet{}", listed(.0))]
     NotInSource(Vec<String>),
+    /// It will take the ledger only from one of these sources, and none has it.
+    #[error("it waits for its source to have the ledger{}", listed(.0))]
+    NotUploaded(Vec<String>),
 }
 
 fn listed(sources: &[String]) -> String {

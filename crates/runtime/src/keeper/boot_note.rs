@@ -3,6 +3,9 @@
 //! A disk can be restored from a backup, so an origin does not believe its own. The note lies in the runtime folder,
 //! which a reboot empties and no backup holds, and has the hash of the memory that the origin last saved while it was
 //! sure. A disk that still has that memory has lost nothing.
+//!
+//! Which runtime folder a run has depends on its account and its variables, so it cannot replace another run's note.
+//! Each run therefore leaves a mark in the one folder that all share, and a note is void once the others' marks change.
 
 use std::env;
 use std::path::{Path, PathBuf};
@@ -15,11 +18,14 @@ use crate::files::{self, FileContext, Place};
 /// Linux draws this anew at each boot. Other systems have no note.
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
+/// Every account may list this and add to it, and a reboot empties it.
+const SHARED_MEMORY: &str = "/dev/shm";
+
 /// There is one for each origin's key and game, so a run with another state folder replaces it.
 #[derive(Debug)]
 pub(super) struct BootNote {
     place: Place,
-    /// The boot and the state folder, which go into each hash.
+    /// The boot, the other runs' marks and the state folder, which go into each hash.
     context: Vec<u8>,
 }
 
@@ -29,8 +35,9 @@ impl BootNote {
         let boot = std::fs::read(BOOT_ID).ok()?;
         let name = format!("{origin:.32}-{game:.32}.sure");
         let places = runtime_folders().filter_map(|it| files::create_own_folder(it).ok());
-        let place = places.map(|it| it.join(&name)).find(is_writable)?;
-        Some(Self::at(place, &boot, state))
+        let place = places.map(|it| it.join(&name)).find(is_writable);
+        let others = leave_a_mark(SHARED_MEMORY.as_ref(), &name, place.as_deref()).ok()?;
+        Some(Self::at(place?, &[boot, others].concat(), state))
     }
 
     fn at(place: Place, boot: &[u8], state: &Path) -> Self {
@@ -57,6 +64,27 @@ impl BootNote {
     }
 }
 
+/// Replaces the mark of the runs whose note of this `name` lies at `place`, and returns the names of all other marks.
+fn leave_a_mark(folder: &Path, name: &str, place: Option<&Path>) -> Result<Vec<u8>, Error> {
+    let place = Digest::of(place.map_or(&[], |it| it.as_os_str().as_encoded_bytes()));
+    let any = format!("patchswarm-{name}-");
+    let ours = format!("{any}{place:.16}-");
+    let mut marks = files::children(folder)?;
+    marks.sort();
+    let mark = folder.join(format!("{ours}{:016x}", rand::random::<u64>()));
+    std::fs::File::create_new(&mark).to("write", &mark)?;
+    let mut others = Vec::new();
+    for mark in &marks {
+        match mark.file_name().and_then(|it| it.to_str()) {
+            // One that stays only makes the others' notes void, as the new one does.
+            Some(name) if name.starts_with(&ours) => _ = std::fs::remove_file(mark),
+            Some(name) if name.starts_with(&any) => others.extend(name.as_bytes()),
+            _ => {}
+        }
+    }
+    Ok(others)
+}
+
 /// Root may have made the folder.
 fn is_writable(note: &Place) -> bool {
     let trial = note.with_suffix(".trial");
@@ -74,7 +102,7 @@ fn runtime_folders() -> impl Iterator<Item = PathBuf> {
 
 #[cfg(unix)]
 fn shared_memory() -> Option<PathBuf> {
-    Some(format!("/dev/shm/patchswarm-{}", rustix::process::geteuid().as_raw()).into())
+    Some(format!("{SHARED_MEMORY}/patchswarm-{}", rustix::process::geteuid().as_raw()).into())
 }
 
 #[cfg(not(unix))]
@@ -85,6 +113,21 @@ fn shared_memory() -> Option<PathBuf> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_run_with_another_runtime_folder_changes_the_marks_and_a_restart_does_not() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = |name, place: Option<&str>| {
+            leave_a_mark(folder.path(), name, place.map(Path::new)).unwrap()
+        };
+        let mut before = start("ours", Some("/run"));
+        for place in [Some("/home"), Some("/home"), None] {
+            start("another", Some("/home"));
+            assert_eq!(start("ours", Some("/run")), before);
+            start("ours", place);
+            assert_ne!(std::mem::replace(&mut before, start("ours", Some("/run"))), before);
+        }
+    }
 
     #[test]
     fn a_note_holds_for_one_memory_one_boot_and_one_state_folder() {

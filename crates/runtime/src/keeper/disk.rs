@@ -23,6 +23,8 @@ pub(super) struct Disk {
     is_whole: bool,
     /// Whether there were copies at the start, and none could be read.
     is_lost: bool,
+    /// Whether the last save has failed, so that the origin knows more than the disk.
+    is_behind: bool,
 }
 
 /// The games of which these folders hold a memory.
@@ -44,6 +46,7 @@ impl Disk {
             digest: Digest::of(&[]),
             is_whole: true,
             is_lost: false,
+            is_behind: false,
         }
     }
 
@@ -94,17 +97,20 @@ impl Disk {
         self.note.as_ref().is_some_and(|it| it.names(self.digest))
     }
 
-    /// Once this succeeds, no power cut takes the memory, and no note speaks for an earlier one.
+    /// Once this succeeds, no power cut takes the memory, and no note speaks for an earlier one. Nor does one once
+    /// this has failed, since the origin has acted on what the disk lacks.
     pub(super) fn save(&mut self, memory: &Memory, is_sure: bool) -> Result<(), Error> {
         let bytes = memory.to_bytes();
         let digest = Digest::of(&bytes);
-        self.note(&[self.digest, digest], is_sure).ok();
+        self.note(&[if self.is_behind { digest } else { self.digest }, digest], is_sure).ok();
         let write = |path: &PathBuf| {
             files::create_folder(files::folder_of(path))?;
             files::write_durably(path, &bytes, Readers::Anyone)
         };
         // One full disk must not keep it from the others.
-        self.paths.iter().map(write).fold(Ok(()), Result::and)?;
+        let written = self.paths.iter().map(write).fold(Ok(()), Result::and);
+        self.is_behind = written.is_err();
+        written.inspect_err(|_| _ = self.note(&[digest], is_sure))?;
         self.digest = digest;
         self.note_what_is_saved(is_sure)
     }

@@ -128,6 +128,16 @@ impl GameKeeper {
         lock(&self.kept.state).sources.iter().any(Watched::has_given_a_ledger)
     }
 
+    /// Whether the origin has read all its sources, and is unsure only since none was past every cache.
+    pub fn awaits_attestation(&self) -> bool {
+        lock(&self.kept.state).rules.awaits_attestation()
+    }
+
+    /// Takes what the store itself has given in this run, though it is not among the sources.
+    pub fn store_attests(&self, ledger: &Ledger) {
+        self.kept.change(|state| state.rules.attested(Some(ledger)));
+    }
+
     /// Keeps a withdrawal that the caller has checked.
     pub fn keep_withdrawal(&self, patch: PatchId, withdrawal: &Statement) {
         self.kept.change(|state| state.rules.keep_withdrawal(patch, withdrawal));
@@ -270,24 +280,9 @@ impl GameKeeper {
         });
     }
 
-    /// The owner's read stands in for a source where there is none, or where a cache hides what it has.
     pub(crate) fn take_attestation(&self, handed: &Handed) {
         self.kept.change(|state| {
-            let (memory, all) = (state.rules.memory(), &state.sources);
-            if !handed.is_the_owners(memory) {
-                return;
-            }
-            let mut in_doubt = all.iter().filter(|it| it.doubt(memory, all).is_some());
-            if in_doubt
-                .all(|it| matches!(it.last, Some(SourceRead::Cached(_))) && !it.has_forked(memory))
-            {
-                let mut alone = Keeper::new(memory.clone(), 0);
-                alone.attested(handed.ledger);
-                if alone.is_sure() {
-                    state.rules.trust_disk();
-                }
-                state.begin_again(alone.memory().clone());
-            } else {
+            if handed.is_the_owners(state.rules.memory()) {
                 state.rules.attested(handed.ledger);
             }
         });
@@ -306,16 +301,23 @@ impl GameKeeper {
         let state = lock(&self.kept.state);
         Some(match ledger.map_or(Ok(()), |it| state.rules.receipt_for(it)) {
             Ok(()) if state.is_saved() => return None,
-            Ok(()) => Lack::NotSaved,
-            Err(NoReceipt::Forked | NoReceipt::OriginAdded) => Lack::Forked,
-            Err(NoReceipt::NotHeld) if state.sources.is_empty() && !state.rules.is_sure() => {
-                Lack::Unsure
-            }
-            Err(NoReceipt::NotHeld) if state.sources.is_empty() => Lack::NotHeld,
-            Err(NoReceipt::NotHeld | NoReceipt::SourceLacksIt) => {
+            Err(NoReceipt::SourceLacksIt) if state.is_saved() => {
                 Lack::NotInSource(state.source_names())
             }
+            Ok(()) | Err(NoReceipt::SourceLacksIt) => Lack::NotSaved,
+            Err(NoReceipt::Forked | NoReceipt::OriginAdded) => Lack::Forked,
+            Err(NoReceipt::NotHeld) if !state.sources.is_empty() => {
+                Lack::NotUploaded(state.source_names())
+            }
+            Err(NoReceipt::NotHeld) if state.rules.is_sure() => Lack::NotHeld,
+            Err(NoReceipt::NotHeld) => Lack::Unsure,
         })
+    }
+
+    /// Whether the disk has every withdrawal in this ledger.
+    pub(crate) fn has_saved_the_withdrawals_of(&self, ledger: &Ledger) -> bool {
+        let saved = lock(&self.kept.state).saved.clone();
+        saved.is_some_and(|it| it.memory.has_the_withdrawals_of(ledger))
     }
 
     /// Whether every source has been read in this round or a later one, and no save is still to be tried.
@@ -470,24 +472,21 @@ impl State {
         self.count_reads();
     }
 
-    /// Gives the rules the last read of each source. A cache's copy moves the origin on, but counts for nothing else.
+    /// Gives the rules the last read of each source.
     fn count_reads(&mut self) {
-        let mut memory = self.rules.memory().clone();
-        for source in &self.sources {
-            if let Some(SourceRead::Cached(ledger)) = &source.last {
-                memory.take(ledger);
-            }
-        }
-        if memory != *self.rules.memory() {
-            return self.begin_again(memory);
-        }
-        for (index, source) in self.sources.iter().enumerate() {
-            let found = match &source.last {
-                Some(SourceRead::Fresh(ledger)) => Some(ledger),
-                Some(SourceRead::Absent) if source.may_be_absent(&self.sources) => None,
+        for (index, watched) in self.sources.iter().enumerate() {
+            let (found, is_direct) = match &watched.last {
+                Some(SourceRead::Fresh(ledger)) => (Some(ledger), watched.source.is_direct),
+                Some(SourceRead::Cached(ledger)) => (Some(ledger), false),
+                Some(SourceRead::Absent) if watched.may_be_absent(&self.sources) => {
+                    (None, watched.source.is_direct)
+                }
                 _ => continue,
             };
-            self.rules.source_read(index, found);
+            match is_direct {
+                true => self.rules.source_read(index, found),
+                false => self.rules.cache_read(index, found),
+            };
         }
     }
 

@@ -9,6 +9,9 @@ pub struct Source {
     pub name: String,
     /// What lies there.
     pub kind: SourceKind,
+    /// Whether it is a file, the store itself or the store's direct URL. Any other URL may lead to a cache, and a
+    /// cache need not tell of itself.
+    pub is_direct: bool,
 }
 
 /// What a [`Source`] is.
@@ -125,6 +128,10 @@ impl Watched {
             _ if self.has_forked(memory) => {
                 format!("{name} has forked from its own ledger; run `patchswarm repair`")
             }
+            _ if !self.source.is_direct => format!(
+                "a cache may have answered for {name}; run `patchswarm vouch`, and give the game's store a direct \
+                 URL to spare that after each reboot"
+            ),
             Some(SourceRead::Cached(_)) => format!(
                 "a cache gives its own copy of {name}; serve that file with no-cache, or run `patchswarm vouch`"
             ),

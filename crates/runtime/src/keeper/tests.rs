@@ -86,7 +86,7 @@ impl Rig {
 }
 
 fn channel(name: &str) -> Source {
-    Source { name: name.into(), kind: SourceKind::Channel }
+    Source { name: name.into(), kind: SourceKind::Channel, is_direct: true }
 }
 
 fn only<T>(mut answers: Vec<(Origin, Answer<T>)>) -> T {
@@ -132,7 +132,7 @@ fn a_source_that_goes_back_or_forks_is_named_and_undoes_nothing() {
 fn a_store_has_not_gone_back_if_a_change_has_overtaken_its_read() {
     let rig = Rig::new();
     let (keeper, first) = (rig.keeper("state"), rig.withdraw(None, 1));
-    keeper.set_sources(vec![Source { name: SITE.into(), kind: SourceKind::Store }]);
+    keeper.set_sources(vec![Source { kind: SourceKind::Store, ..channel(SITE) }]);
     let read_first = || keeper.source_read(SITE, 0, &SourceRead::Fresh(first.clone()));
     read_first();
     keeper.offer(&rig.withdraw(Some(&first), 2), true);
@@ -183,6 +183,23 @@ fn a_restart_stays_sure_but_not_on_a_disk_that_has_gone_back() {
     assert!(!rig.keeper("state").is_sure());
 }
 
+#[test]
+#[cfg(target_os = "linux")]
+fn a_restart_is_unsure_if_the_disk_could_not_take_the_last_change() {
+    let rig = Rig::new();
+    let (keeper, first) = (rig.keeper("state"), rig.withdraw(None, 1));
+    keeper.trust_disk();
+    keeper.offer(&first, true);
+    keeper.keepers().finish();
+    for copy in files_in(&rig.folder.path().join("state/games")) {
+        fs::create_dir_all(crate::files::with_suffix(&copy, ".new").join("x")).unwrap();
+    }
+    keeper.offer(&rig.withdraw(Some(&first), 2), true);
+    keeper.keepers().finish();
+    drop(keeper);
+    assert!(!rig.keeper("state").is_sure());
+}
+
 fn files_in(folder: &std::path::Path) -> Vec<PathBuf> {
     crate::files::children(folder).unwrap()
 }
@@ -219,23 +236,43 @@ fn a_receipt_needs_the_disk_and_a_source() {
     read(&first);
     let mut calls = rig.call(&running, Some(&rig.owner));
     let mut offer = |offer| only(calls.offer(&second, offer)).lack;
-    let not_uploaded = Some(Lack::NotInSource(vec![SITE.into()]));
-    assert_eq!(offer(Offer::OnceUploaded), not_uploaded);
+    assert_eq!(offer(Offer::OnceUploaded), Some(Lack::NotUploaded(vec![SITE.into()])));
     assert_eq!(keeper.memory().ledger(), Some(&first));
 
     let obstacle = rig.folder.path().join(format!("state/games/{}.spare.new/x", rig.game.id()));
     fs::create_dir_all(&obstacle).unwrap();
-    assert_eq!(offer(Offer::Now), not_uploaded);
+    assert_eq!(offer(Offer::Now), Some(Lack::NotSaved));
     assert_eq!(keeper.memory().ledger(), Some(&second));
     read(&second);
     assert_eq!(offer(Offer::Now), Some(Lack::NotSaved));
     fs::remove_dir_all(obstacle.parent().unwrap()).unwrap();
     keeper.keepers().finish();
     assert_eq!(offer(Offer::Now), None);
+    read(&first);
+    assert_eq!(offer(Offer::Now), Some(Lack::NotInSource(vec![SITE.into()])));
     assert_eq!(
         only(calls.offer(&rig.withdraw(Some(&first), 3), Offer::Now)).lack,
         Some(Lack::Forked)
     );
+}
+
+#[test]
+fn an_unsure_origin_keeps_the_owners_withdrawals_and_says_so_only_once_they_are_saved() {
+    let rig = Rig::new();
+    let (running, ledger) = (rig.run("state"), rig.withdraw(None, 1));
+    running.keeper.set_sources(vec![channel(SITE)]);
+    running.keeper.source_read(SITE, u64::MAX, &SourceRead::Failed("it is down".into()));
+    running.keeper.keepers().finish();
+    let offer = |caller| only(rig.call(&running, caller).offer(&ledger, Offer::Now));
+    assert!(!offer(None).has_the_withdrawals);
+
+    let obstacle = rig.folder.path().join(format!("state/games/{}.new/x", rig.game.id()));
+    fs::create_dir_all(&obstacle).unwrap();
+    assert!(!offer(Some(&rig.owner)).has_the_withdrawals);
+    fs::remove_dir_all(obstacle.parent().unwrap()).unwrap();
+    let receipt = offer(Some(&rig.owner));
+    assert!(receipt.has_the_withdrawals && receipt.lack.is_some() && !receipt.is_sure);
+    assert!(rig.keeper("state").memory().withdrawal(PatchId([1; 32])).is_some());
 }
 
 #[test]

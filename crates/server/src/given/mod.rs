@@ -128,10 +128,6 @@ fn prepare(server: &Server, mut all: Vec<Options>) -> Result<Vec<GivenRelease>, 
         let unnamed = || Game::new(manifest.publisher(), "");
         let keeper = server.keeper(&manifest.game().cloned().unwrap_or_else(unnamed))?;
         keeper.recall(manifest);
-        // Only an update needs a confirmation.
-        if manifest.index().is_none() {
-            keeper.trust_disk();
-        }
         keepers.push(keeper);
     }
     // The first comes last, once the others have left its folder.

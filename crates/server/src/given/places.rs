@@ -54,9 +54,7 @@ pub(super) fn name_sources(
 ) -> Result<Vec<Place>, Error> {
     let Some(origin) = &server.config.origin else { return Ok(Vec::new()) };
     let mut found = Vec::new();
-    for GivenRelease { options, keeper, .. } in
-        releases.iter_mut().filter(|it| it.options.manifest.index().is_some())
-    {
+    for GivenRelease { options, keeper, .. } in releases {
         found.push((keeper.clone(), places_of(options, keeper.memory().game(), &origin.key)?));
         if let Some(followed) = options.manifest.followed() {
             keeper.set_channels(vec![followed.name.clone()], Default::default());
@@ -81,7 +79,9 @@ pub(super) fn name_sources(
 fn places_of(options: &mut Options, game: &Game, key: &Path) -> Result<Vec<Place>, Error> {
     let location = options.location.clone();
     let location = location.as_deref();
-    if let Some(followed) = options.manifest.followed() {
+    if options.manifest.index().is_none() {
+        return copy_beside_the_publishers_key(location, game);
+    } else if let Some(followed) = options.manifest.followed() {
         return Ok(vec![Place::File(followed.location.clone(), SourceKind::Channel)]);
     } else if let Some(url) = location.filter(|it| is_url(it)) {
         let urls = [url].into_iter().chain(options.found_at.as_deref());
@@ -102,6 +102,18 @@ fn places_of(options: &mut Options, game: &Game, key: &Path) -> Result<Vec<Place
         }
     }
     Ok(copies)
+}
+
+/// A plain patch has a source only if its manifest lies in the folder that `publish` has written.
+fn copy_beside_the_publishers_key(
+    manifest: Option<&Path>,
+    game: &Game,
+) -> Result<Vec<Place>, Error> {
+    let Some(manifest) = manifest.filter(|it| !is_url(it)) else { return Ok(Vec::new()) };
+    let copy = manifest.with_file_name(format!("{:.16}.ledger", game.id()));
+    let is_the_studios = files::is_file(&manifest.with_file_name("publisher.key"))?;
+    let copies = [statement_location(manifest), copy].map(|it| Place::File(it, SourceKind::Copy));
+    Ok(if is_the_studios { copies.into() } else { Vec::new() })
 }
 
 /// The folders of its manifest and its key, if `release` has written them for this release. Servers are given the other

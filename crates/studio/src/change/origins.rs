@@ -15,6 +15,10 @@ pub struct Origins {
     calls: Option<OriginCalls>,
     /// What the origins held when they were last heard, which they need not send again.
     held: Vec<Ledger>,
+    /// Whether one was unsure then.
+    has_an_unsure_one: bool,
+    /// Those that have been named as unsure in the log.
+    warned: Vec<Origin>,
 }
 
 /// What the origins said before a change.
@@ -42,6 +46,10 @@ pub struct OriginOutcome {
     pub served: BTreeSet<PatchId>,
     /// The file names of the channels that it follows.
     pub channels: Vec<String>,
+    /// Whether it confirms releases.
+    pub is_sure: bool,
+    /// Whether it has saved every withdrawal in the ledger that it was told, with that ledger or without.
+    pub has_the_withdrawals: bool,
 }
 
 /// Whether an origin has a change, or why not.
@@ -49,8 +57,10 @@ pub struct OriginOutcome {
 pub enum Outcome {
     /// The origin has synced the change, and its source has it too.
     Receipt,
-    /// None of the sources with these names has the change yet.
+    /// The origin has synced the change, but none of the sources with these names has it yet.
     AwaitsSource(Vec<String>),
+    /// The origin will take the change only once one of the sources with these names has it.
+    AwaitsUpload(Vec<String>),
     /// The origin has not read a source, or been attested to, since its machine started.
     Unsure,
     /// The origin could not write the change to its disk.
@@ -68,11 +78,19 @@ pub enum Outcome {
 }
 
 impl Origins {
-    /// Calls the origins of these copies and of the request, and asks what they hold.
-    pub fn hear(&mut self, copies: &Copies, request: &Request) -> Result<Heard, Error> {
+    /// Calls the origins of these copies and of the request, and asks what they hold. A restored home may lack
+    /// origins that the copies `beside_keys` have.
+    pub fn hear(
+        &mut self,
+        copies: &Copies,
+        beside_keys: &[Ledger],
+        request: &Request,
+    ) -> Result<Heard, Error> {
         let latest = copies.ledgers.iter().max_by_key(|it| it.change_count());
-        let roster = Vec::from_iter(latest.iter().flat_map(|it| it.keys().running_origins()));
-        let all = [&roster, &copies.origins, request.origins, request.peers].concat();
+        let ahead = beside_keys.iter().filter(|it| latest.is_none_or(|ours| !ours.follows(it)));
+        let rosters = latest.into_iter().chain(ahead).flat_map(|it| it.keys().running_origins());
+        let all =
+            [&Vec::from_iter(rosters), &copies.origins, request.origins, request.peers].concat();
         let calls = match self.calls.take() {
             Some(calls) => self.calls.insert(calls),
             None => self.calls.insert(OriginCalls::open(&copies.game, &[], Some(request.signer))?),
@@ -95,7 +113,15 @@ impl Origins {
             heard.add(origin, answer);
         }
         self.held.clone_from(&heard.held);
+        self.has_an_unsure_one = heard.reports.iter().any(|it| it.outcome == Outcome::Unsure);
         Ok(heard)
+    }
+
+    /// Gives unsure origins the owner's word that this ledger was the latest after they were [heard](Self::hear).
+    pub(super) fn attest(&mut self, ledger: &Ledger) {
+        if let Some(calls) = self.calls.as_mut().filter(|_| self.has_an_unsure_one) {
+            calls.attest(Some(ledger));
+        }
     }
 
     /// Offers a ledger to every origin that has been [heard](Self::hear), and to those of its roster. Call this
@@ -110,7 +136,9 @@ impl Origins {
             tracing::warn!("an origin cannot be called: {error}");
         }
         let outcome = |(origin, answer): (Origin, Answer<Receipt>)| {
-            let Answer::Given(Receipt { lack, channels, served, .. }) = answer else {
+            let Answer::Given(Receipt { lack, is_sure, has_the_withdrawals, channels, served }) =
+                answer
+            else {
                 return OriginOutcome::unanswered(origin, &answer);
             };
             let outcome = match lack {
@@ -120,10 +148,21 @@ impl Origins {
                 Some(Lack::Forked) => Outcome::Forked,
                 Some(Lack::Unsure) => Outcome::Unsure,
                 Some(Lack::NotInSource(sources)) => Outcome::AwaitsSource(sources),
+                Some(Lack::NotUploaded(sources)) => Outcome::AwaitsUpload(sources),
             };
-            OriginOutcome { origin, outcome, served, channels }
+            OriginOutcome { origin, outcome, served, channels, is_sure, has_the_withdrawals }
         };
-        calls.offer(ledger, offer).into_iter().map(outcome).collect()
+        let outcomes = Vec::from_iter(calls.offer(ledger, offer).into_iter().map(outcome));
+        for it in outcomes.iter().filter(|it| it.outcome == Outcome::Receipt && !it.is_sure) {
+            if !self.warned.contains(&it.origin) {
+                tracing::warn!(
+                    "the origin at {} has the change, but confirms no update until the owner runs `patchswarm vouch`",
+                    it.origin.address
+                );
+                self.warned.push(it.origin.clone());
+            }
+        }
+        outcomes
     }
 }
 
@@ -148,7 +187,15 @@ impl Heard {
         self.seen.extend(ledgers);
         self.withdrawals.extend(withdrawals);
         let outcome = if is_sure { Outcome::Receipt } else { Outcome::Unsure };
-        self.reports.push(OriginOutcome { origin, outcome, served, channels });
+        let has_the_withdrawals = false;
+        self.reports.push(OriginOutcome {
+            origin,
+            outcome,
+            served,
+            channels,
+            is_sure,
+            has_the_withdrawals,
+        });
     }
 }
 
@@ -159,7 +206,8 @@ impl OriginOutcome {
             Answer::OtherGame => Outcome::OtherGame,
             Answer::Silent | Answer::Given(_) => Outcome::NoAnswer,
         };
-        Self { origin, outcome, served: BTreeSet::new(), channels: Vec::new() }
+        let (served, channels) = Default::default();
+        Self { origin, outcome, served, channels, is_sure: false, has_the_withdrawals: false }
     }
 }
 
@@ -175,7 +223,7 @@ impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Receipt => "has the change",
-            Self::AwaitsSource(sources) => {
+            Self::AwaitsSource(sources) | Self::AwaitsUpload(sources) => {
                 return write!(f, "does not find the change at {}", sources.join(" or "));
             }
             Self::Unsure => "has not read its source since it started",

@@ -1,6 +1,6 @@
 use std::collections::VecDeque;
 
-use patchswarm_trust::ChannelState;
+use patchswarm_trust::{ChangeId, ChannelState};
 
 use super::*;
 
@@ -95,6 +95,12 @@ fn a_change_that_has_landed_is_not_made_again() {
     for fault in [Fault::RefusedAfterLanding, Fault::FailsAfterLanding] {
         assert_eq!(Flaky::new(&[fault]).add_a_channel().unwrap(), 1);
     }
+}
+
+#[test]
+fn a_change_that_can_be_read_but_was_never_synced_is_an_error() {
+    let mut home = Flaky::new(&[Fault::FailsAfterLanding; 2]);
+    assert!(matches!(home.add_a_channel(), Err(Error::InDoubt(_))));
 }
 
 #[test]

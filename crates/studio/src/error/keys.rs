@@ -65,6 +65,18 @@ pub enum KeyError {
         "{0} has been replaced as the renewal key, and may have leaked; name a new file with --renewal-key"
     )]
     RetiredRenewer(PathBuf),
+    #[error(
+        "{} is a key of the game {product:?}, and games must not share it; give --publisher-key a file in a new \
+         folder",
+        file.display()
+    )]
+    OfAnotherGame { file: PathBuf, product: String },
+    #[error(
+        "an origin holds a change of the game's keys that none of your copies has, so nothing was revoked; if you \
+         have restored the store, run `patchswarm repair` first; if not, the publisher's key is stolen, so hand \
+         the game over with `promote --previous-key` first"
+    )]
+    KeysOnlyAtAnOrigin,
 }
 
 impl KeyError {
@@ -72,7 +84,10 @@ impl KeyError {
     pub fn code(&self) -> Code {
         match self {
             Self::OnlyGranted | Self::NotAnIssuer(_) => Code::Credentials,
-            Self::NotReissued(_) | Self::NotKept { .. } => Code::Conflict,
+            Self::NotReissued(_)
+            | Self::NotKept { .. }
+            | Self::OfAnotherGame { .. }
+            | Self::KeysOnlyAtAnOrigin => Code::Conflict,
             Self::HandoverUnfinished { cause, .. } => cause.code(),
             Self::GrantTaken(_)
             | Self::StillRevoking(_)

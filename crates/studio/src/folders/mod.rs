@@ -20,7 +20,7 @@ pub(crate) use self::copies::{Kind, LedgerCopy, is_a_release, key_copy_in};
 pub(crate) use self::list::FolderList;
 pub use self::writing::Written;
 use self::{copies::Fault, list::Role};
-use crate::change::{Copies, Home, Swap};
+use crate::change::{Copies, Home, KeyCopies, Swap};
 use crate::given::{Channel, Given, Located};
 use crate::paths::{folder_of, public_manifest};
 use crate::store::NamedStore;
@@ -141,7 +141,13 @@ impl Folders {
 
     /// Opens the store that the latest ledger in the folders names, if it names one.
     pub(crate) fn named_store(&self) -> Result<Option<NamedStore>, Error> {
-        self.latest().map_or(Ok(None), |it| NamedStore::for_ledger(it, self.config.as_deref()))
+        let Some(latest) = self.latest() else { return Ok(None) };
+        let mut store = NamedStore::for_ledger(latest, self.config.as_deref())?;
+        if let Some(store) = &mut store {
+            let keys = self.list.folders.iter().filter(|it| it.role == Role::Keys);
+            store.key_copies = KeyCopies::in_folders(keys.map(|it| it.path.clone()));
+        }
+        Ok(store)
     }
 
     /// Reads every copy again.

@@ -2,6 +2,7 @@
 
 mod site;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,15 +11,21 @@ use patchswarm_runtime::is_url;
 use patchswarm_store::{Address, LoginSettings, S3Settings, ServiceSettings, Settings, Store};
 use patchswarm_trust::{
     Access, ChannelState, Draft, Game, Identity, Ledger, ORIGINS_MAX, Origin, PeerId, RosterOrigin,
+    WebUrl,
 };
+use patchswarm_update::Release;
 
 use self::site::Site;
 use super::{NamedError, NamedStore, channel_name};
-use crate::change::{Changed, Copies, Delivery, Home, Request, Swap, change};
+use crate::change::{Changed, Copies, Delivery, Home, KeyCopies, Purpose, Request, Swap, change};
 use crate::folders::key_copy_in;
 use crate::origin_keys::{SPARES_FILE, draw, origin_name, spares_in, spares_text};
 use crate::paths::folder_of;
-use crate::{Error, roster};
+use crate::{Error, KeyError, roster};
+
+/// A ledger's date never goes back, so one wrong clock would put off every expiry. `repair` resets a date that is
+/// further ahead than a time zone could explain.
+const DATE_AHEAD_MAX_MS: u64 = 24 * 3600 * 1000;
 
 /// What `init` is given.
 #[derive(Clone, Debug)]
@@ -98,6 +105,7 @@ pub fn init(init: &Init) -> Result<Initialised, Error> {
     let mut home = NewStore::open(store, init, &publisher)?;
     home.test()?;
     let keys = NewKeys::read_or_draw(&folder_of(&init.publisher_key), init.origins.len())?;
+    keys.ensure_unused(&init.publisher_key, &home.game)?;
 
     let (settings, request) =
         (home.store.settings.clone(), Request::new(&publisher.key, Delivery::AtOnce));
@@ -150,19 +158,38 @@ pub(crate) fn repair(
 ) -> Result<Changed<()>, Error> {
     store.is_repairing = true;
     let (settings, request) = (store.settings.clone(), Request::new(signer, Delivery::AtOnce));
-    let known = store.ledger()?.keys().store.clone().and_then(|it| it.direct);
+    let (ledger, reader) = (store.ledger()?, store.reopened());
+    let known = ledger.keys().store.clone().and_then(|it| it.direct);
     if settings.direct != known {
         store.test_direct()?;
     }
-    change(store, &Request { peers, ..request }, |draft, _| {
+    change(store, &Request { peers, purpose: Purpose::Repair, ..request }, |draft, _| {
+        move_the_mirror(draft, &reader, &ledger)?;
         match draft.game().owner() == signer.id() {
             true if settings.direct.is_none() && draft.keys().running_origins().count() == 0 => {
                 Err(NamedError::NobodyConfirms.into())
             }
-            true => name_the_store(draft, &settings),
+            true => {
+                draft.forget_a_date_after(patchswarm_runtime::unix_ms() + DATE_AHEAD_MAX_MS);
+                name_the_store(draft, &settings)
+            }
             false => Ok(()),
         }
     })
+}
+
+/// Each release names the store's URL as a mirror. The served ones get the settings' URL, if that is new.
+fn move_the_mirror(draft: &mut Draft, store: &NamedStore, ledger: &Ledger) -> Result<(), Error> {
+    let old = draft.keys().store.as_ref().filter(|it| it.url != store.settings.url);
+    let Some(old) = old.and_then(|it| WebUrl::parse(&it.url).ok()) else { return Ok(()) };
+    let (old, new) = (old.inside(Release::OBJECTS).to_string(), store.url_of(Release::OBJECTS));
+    for patch in BTreeSet::from_iter(draft.channels().flat_map(|(_, it)| it.served())) {
+        match store.manifest(ledger, patch) {
+            Err(Error::Named(NamedError::LostManifest(_))) => {}
+            manifest => roster::replace_mirror(draft, &manifest?, &old, &new),
+        }
+    }
+    Ok(())
 }
 
 /// Also gives each channel the validity of the settings.
@@ -267,6 +294,10 @@ impl Init {
     /// The settings' relative paths count from their own folder.
     fn as_written(&self, path: &Path) -> Result<PathBuf, Error> {
         match self.config.parent() == Some(Path::new("")) {
+            // The settings are shared with other systems, and every one reads this separator.
+            true if cfg!(windows) && path.is_relative() => {
+                Ok(path.to_string_lossy().replace('\\', "/").into())
+            }
             true => Ok(path.into()),
             false => Ok(std::path::absolute(path).to("read", path)?),
         }
@@ -397,6 +428,19 @@ impl NewKeys {
         Ok(Self { admission, origins, spares, spares_file })
     }
 
+    /// Two games must not share a key, since revoking it in one replaces its file.
+    fn ensure_unused(&self, publisher_key: &Path, game: &Game) -> Result<(), Error> {
+        let ledgers = KeyCopies::beside([publisher_key]).of_all_games()?;
+        for other in ledgers.iter().filter(|it| !it.game().is_related_to(game)) {
+            let mut files = [&self.admission].into_iter().chain(&self.origins);
+            if let Some(file) = files.find(|it| other.keys().has_server_key(it.key.id())) {
+                let (file, product) = (file.path.clone(), other.game().product().into());
+                return Err(KeyError::OfAnotherGame { file, product }.into());
+            }
+        }
+        Ok(())
+    }
+
     fn enter(&self, draft: &mut Draft, addresses: &[String]) {
         let keys = self.origins.iter().map(|it| &it.key).chain(&self.spares).map(Identity::id);
         let origin =
@@ -432,10 +476,7 @@ impl NewKeys {
 
     /// The files whose keys the ledger names.
     fn files_in_use(self, ledger: &Ledger) -> impl Iterator<Item = PathBuf> {
-        let keys = ledger.keys();
-        let is_used = move |key: &Identity| {
-            keys.admission == Some(key.id()) || keys.origins.iter().any(|it| it.key == key.id())
-        };
+        let is_used = move |key: &Identity| ledger.keys().has_server_key(key.id());
         let spares = self.spares.iter().any(is_used).then_some(self.spares_file);
         let single = [self.admission].into_iter().chain(self.origins);
         single.filter(move |it| is_used(&it.key)).map(|it| it.path).chain(spares)

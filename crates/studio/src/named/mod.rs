@@ -23,7 +23,7 @@ use patchswarm_trust::{ChannelFile, KeptRelease, PatchId};
 pub(crate) use self::init::repair;
 pub use self::init::{Init, Initialised, init};
 pub use self::list::{ListedChannel, ListedPush, ListedRelease, Listing};
-pub(crate) use self::outage::withdraw_at_the_origins;
+pub(crate) use self::outage::{withdraw_at_the_origins, withdraw_by_name};
 pub use self::promote::{Destination, Promoted, PromotionState, promote};
 pub(crate) use self::promote::{Promoting, hand_over};
 pub use self::prune::{Prune, Pruned, prune};

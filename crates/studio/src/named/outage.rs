@@ -1,54 +1,100 @@
-//! `withdraw VERSION` while the store cannot be read.
+//! `withdraw VERSION` with nothing but the key: for a release whose manifest is lost, or while the store cannot be read.
 //!
-//! The origins hold the ledger too, so the change is made on theirs and handed back. To the store that is as if it had
-//! been restored, and the next command that reaches both folds the withdrawal in.
+//! The origins hold the ledger too, so with no store the change is made on theirs and handed back. To the store that is
+//! as if it had been restored, and the next command that reaches both folds the withdrawal in.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use patchswarm_runtime::files;
-use patchswarm_store::Settings;
-use patchswarm_trust::{Game, Ledger, Statement};
+use patchswarm_runtime::{Controls, WatchedFile};
+use patchswarm_store::{Settings, Store};
+use patchswarm_trust::{Draft, Game, Identity, Ledger, PatchId, PeerId, Statement, WebUrl};
 
-use super::find_release;
+use super::{ID_PREFIX_MIN, NamedError, find_release};
 use crate::Error;
-use crate::change::{Copies, Delivery, Home, Outcome, Request, Swap, change};
-use crate::paths::folder_of;
-use crate::subject::Selection;
+use crate::change::{Changed, Copies, Delivery, Home, KeyCopies, Request, Swap, change};
+use crate::subject::{Selection, ensure_owns};
 
 /// Gives the copies that lead to the origins, and keeps nothing.
 struct Storeless(Copies);
 
-/// Returns how many origins have saved the withdrawal. They are found by the ledger that `init` has left beside the
-/// key, and by the selection's peers.
-pub(crate) fn withdraw_at_the_origins(selection: &Selection, reason: &str) -> Result<usize, Error> {
-    let settings = Settings::read(selection.config.as_deref().unwrap_or(Settings::FILE.as_ref()))?;
-    let key = files::read_key(&selection.publisher_key)?;
-    let is_ours =
-        |game: &Game| game.is_pinned_by(settings.game) && game.product() == settings.product;
-    let mut ledgers = ledgers_in(&folder_of(&selection.publisher_key));
-    ledgers.retain(|it| is_ours(it.game()));
-    let game =
-        ledgers.first().map_or(Game::new(key.id(), &settings.product), |it| it.game().clone());
-    let mut home =
-        Storeless(Copies { game, ledgers, withdrawals: Vec::new(), origins: Vec::new() });
-
-    let request = Request { peers: &selection.peers, ..Request::new(&key, Delivery::AtOnce) };
-    let given = selection.manifest.to_string_lossy();
-    let changed = change(&mut home, &request, |draft, _| {
-        let patch = find_release(draft.releases(), selection.release.as_deref().unwrap_or(&given))?;
-        draft.withdraw(patch, Statement::withdrawal(patch, &key, reason)?);
-        Ok(())
-    })?;
-    let has_it = |outcome: &Outcome| matches!(outcome, Outcome::Receipt | Outcome::AwaitsSource(_));
-    let told = changed.receipts.iter().filter(|it| has_it(&it.outcome));
-    Ok(BTreeSet::from_iter(told.map(|it| it.origin.key)).len())
+/// Withdraws a release that the `home` or any origin knows by this name, or any by its whole id.
+pub(crate) fn withdraw_by_name(
+    home: &mut dyn Home,
+    selection: &Selection,
+    key: &Identity,
+    reason: &str,
+) -> Result<Changed<PatchId>, Error> {
+    let request = Request { peers: &selection.peers, ..Request::new(key, Delivery::AtOnce) };
+    change(home, &request, |draft, _| {
+        ensure_owns(draft, key)?;
+        let patch = selection.find_in(draft, |name| find_any_release(draft, name))?;
+        draft.withdraw(patch, Statement::withdrawal(patch, key, reason)?);
+        Ok(patch)
+    })
 }
 
-fn ledgers_in(folder: &Path) -> Vec<Ledger> {
-    let paths = files::children(folder).unwrap_or_default();
-    let copies = paths.iter().filter(|it| it.extension().is_some_and(|it| it == "ledger"));
-    copies.filter_map(|it| Ledger::from_bytes(&files::read_small(it).ok()?).ok()).collect()
+/// A release that has been pruned or signed again is no longer kept, but its manifest may still be about.
+fn find_any_release(draft: &Draft, name: &str) -> Result<PatchId, NamedError> {
+    let kept = find_release(draft.releases(), name);
+    let Err(NamedError::NoSuchRelease(_)) = kept else { return kept };
+    let begins_so = |it: &PatchId| name.len() >= ID_PREFIX_MIN && it.to_string().starts_with(name);
+    if let [patch] = Vec::from_iter(draft.withdrawn().filter(begins_so))[..] {
+        return Ok(patch);
+    }
+    // The ids of the game and of its keys look the same.
+    let is_a_slip = |id| draft.game().is_pinned_by(id) || draft.keys().has_server_key(id);
+    let Some(patch) = name.parse::<PatchId>().ok().filter(|it| !is_a_slip(PeerId(it.0))) else {
+        return kept;
+    };
+    tracing::warn!(
+        "the ledger has no release with this id, so check it against what `push` printed"
+    );
+    Ok(patch)
+}
+
+/// Returns how many origins have saved the withdrawal. They are found by the ledger beside the key and by the
+/// selection's peers. If one is missed, the web may have a later roster.
+pub(crate) fn withdraw_at_the_origins(
+    selection: &Selection,
+    settings: &Settings,
+    key: &Identity,
+    reason: &str,
+) -> Result<usize, Error> {
+    let is_ours = |it: &Ledger| {
+        it.game().is_pinned_by(settings.game) && it.game().product() == settings.product
+    };
+    let beside_key = KeyCopies::beside([&*selection.publisher_key]).of_all_games();
+    let mut ledgers = beside_key.inspect_err(|it| tracing::warn!("{it}")).unwrap_or_default();
+    ledgers.retain(is_ours);
+    let mut holders = BTreeSet::new();
+    let mut tell = |ledgers: &[Ledger]| {
+        let first = Game::new(key.id(), &settings.product);
+        let game = ledgers.first().map_or(first, |it| it.game().clone());
+        let (ledgers, withdrawals, origins) = (ledgers.to_vec(), Vec::new(), Vec::new());
+        let mut home = Storeless(Copies { game, ledgers, withdrawals, origins });
+        let Changed { ledger, receipts, .. } = withdraw_by_name(&mut home, selection, key, reason)?;
+        holders.extend(receipts.iter().filter(|it| it.has_the_withdrawals).map(|it| it.origin.key));
+        let has_all = ledger.keys().running_origins().all(|it| holders.contains(&it.key));
+        Ok::<_, Error>(has_all && !holders.is_empty())
+    };
+    let mut told = tell(&ledgers);
+    for url in settings.direct.iter().chain([&settings.url]) {
+        let is_news = |it: &Ledger| is_ours(it) && ledgers.iter().all(|known| !known.follows(it));
+        if !matches!(told, Ok(true))
+            && let Some(ledger) = on_the_web(url).filter(is_news)
+        {
+            ledgers.push(ledger);
+            told = tell(&ledgers);
+        }
+    }
+    told.map(|_| holders.len())
+}
+
+fn on_the_web(store: &str) -> Option<Ledger> {
+    let url = WebUrl::parse(store).ok()?.inside(Store::LEDGER).to_string();
+    let found = WatchedFile::new(Path::new(&url)).read(&Controls::default()).ok()?;
+    Ledger::from_bytes(&found.bytes).ok()
 }
 
 impl Home for Storeless {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use patchswarm_runtime::{files, is_url};
 use patchswarm_store::Settings;
-use patchswarm_trust::{Hint, Identity, Ledger, Manifest, Origin};
+use patchswarm_trust::{Draft, Hint, Identity, Ledger, Manifest, Origin, PatchId};
 
 use super::{NamedError, NamedStore, channel_file, find_release};
 use crate::Error;
@@ -22,28 +22,27 @@ pub(crate) struct Selected {
 }
 
 impl Selected {
-    /// `None` if the selection names a file or a URL, or there are no settings.
+    /// `None` unless the selection [is in a store](Selection::is_in_a_store).
     pub(crate) fn open(selection: &Selection) -> Result<Option<Self>, Error> {
-        let given = &selection.manifest;
-        // A build's folder often has its version's name.
-        let is_a_file = is_url(given) || given.metadata().is_ok_and(|it| !it.is_dir());
-        if is_a_file || (selection.config.is_none() && !files::exists(Settings::FILE.as_ref())?) {
+        if !selection.is_in_a_store()? {
             return Ok(None);
         }
-        ensure_local(&selection.publisher_key)?;
-        let key = files::read_key(&selection.publisher_key)?;
-        let mut store = NamedStore::open(selection.config.as_deref())?;
-        let (ledger, given) = (store.ledger()?, given.to_string_lossy());
-        let patch =
-            find_release(ledger.releases(), selection.release.as_deref().unwrap_or(&given))?;
-        let is_a_channel = channel_file(&given).is_ok_and(|it| ledger.channel(&it).is_some());
-        if !is_a_channel && find_release(ledger.releases(), &given)? != patch {
-            return Err(NamedError::NoSuchRelease(given.into()).into());
-        }
+        let key = selection.read_key()?;
+        let mut store = selection.open_store()?;
+        let ledger = store.ledger()?;
+        let manifest = selection.manifest_in(&store, &ledger)?;
+        Self::new(selection, (store, ledger), manifest, key).map(Some)
+    }
+
+    pub(crate) fn new(
+        selection: &Selection,
+        (mut store, ledger): (NamedStore, Ledger),
+        manifest: Manifest,
+        key: Identity,
+    ) -> Result<Self, Error> {
         ensure_not_granted(&ledger, &key)?;
-        store.concerning(patch);
-        let manifest = store.manifest(&ledger, patch)?;
-        Ok(Some(Self { store, ledger, manifest, key, peers: selection.peers.clone() }))
+        store.concerning(manifest.id());
+        Ok(Self { store, ledger, manifest, key, peers: selection.peers.clone() })
     }
 
     /// The change, and the home in which to make it.
@@ -66,15 +65,69 @@ impl Selected {
     }
 
     pub(crate) fn report(self, announcement: Announcement) -> Report {
-        let location = self.store.url_of(&Hint::default_location(self.manifest.id()));
+        self.store.report(self.manifest.id(), label(&self.manifest), announcement)
+    }
+}
+
+impl NamedStore {
+    pub(crate) fn report(
+        &self,
+        patch: PatchId,
+        label: String,
+        announcement: Announcement,
+    ) -> Report {
+        let location = self.url_of(&Hint::default_location(patch));
         let location = patchswarm_runtime::without_password(&location).into();
         Report {
-            release: Some(Chosen { location, label: label(&self.manifest) }),
-            written: Written { store: Some(self.store.address()), ..Written::default() },
+            release: Some(Chosen { location, label }),
+            written: Written { store: Some(self.address()), ..Written::default() },
             secrets: Vec::new(),
             has_ended_the_deadline: false,
             uploads: Vec::new(),
             announcement,
+        }
+    }
+}
+
+impl Selection {
+    /// False if it names a file or a URL, or there are no settings.
+    pub(crate) fn is_in_a_store(&self) -> Result<bool, Error> {
+        // A build's folder often has its version's name.
+        let is_a_file =
+            is_url(&self.manifest) || self.manifest.metadata().is_ok_and(|it| !it.is_dir());
+        Ok(!is_a_file && (self.config.is_some() || files::exists(Settings::FILE.as_ref())?))
+    }
+
+    pub(crate) fn read_key(&self) -> Result<Identity, Error> {
+        ensure_local(&self.publisher_key)?;
+        Ok(files::read_key(&self.publisher_key)?)
+    }
+
+    pub(crate) fn open_store(&self) -> Result<NamedStore, Error> {
+        Ok(NamedStore::open(self.config.as_deref())?.signed_with([&*self.publisher_key]))
+    }
+
+    pub(crate) fn manifest_in(
+        &self,
+        store: &NamedStore,
+        ledger: &Ledger,
+    ) -> Result<Manifest, Error> {
+        let known = Draft::after(ledger, ledger.change());
+        store.manifest(ledger, self.find_in(&known, |name| find_release(known.releases(), name))?)
+    }
+
+    /// The release that it means, where `find` gives the one with a name.
+    pub(super) fn find_in(
+        &self,
+        known: &Draft,
+        find: impl Fn(&str) -> Result<PatchId, NamedError>,
+    ) -> Result<PatchId, NamedError> {
+        let given = self.manifest.to_string_lossy();
+        let patch = find(self.release.as_deref().unwrap_or(&given))?;
+        let is_a_channel = channel_file(&given).is_ok_and(|it| known.channel(&it).is_some());
+        match is_a_channel || find(&given)? == patch {
+            true => Ok(patch),
+            false => Err(NamedError::NoSuchRelease(given.into())),
         }
     }
 }

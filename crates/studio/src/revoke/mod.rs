@@ -13,14 +13,14 @@ use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files;
 use patchswarm_trust::{
-    Draft, Identity, KeyRole, Ledger, Manifest, Origin, PatchId, PeerId, Statement,
+    Draft, Identity, KeyRole, Keys, Ledger, Manifest, Origin, PatchId, PeerId, Statement,
 };
 
 use self::place::Place;
 use self::reissue::Kept;
 use self::successor::Successors;
 use crate::KeyError;
-use crate::change::{Delivery, Outcome, Request, change};
+use crate::change::{Delivery, Outcome, Purpose, Request, change};
 use crate::folders::Written;
 use crate::paths::{ensure_local, folder_of};
 use crate::placing::version_of;
@@ -170,6 +170,7 @@ fn revoke_found(
     let request = Request {
         origins: &retired,
         peers: &options.peers,
+        purpose: Purpose::Revocation,
         ..Request::new(&owner, Delivery::AtOnce)
     };
     let mut stopped = change(place.home(), &request, |draft, _| {
@@ -183,7 +184,10 @@ fn revoke_found(
             draft.pardon_since(0);
         }
         keys.iter().try_for_each(|key| successors.replace(draft, *key))?;
-        withdraw_all(draft, &manifests.all(), &owner)
+        // A release whose manifest is lost cannot be shown not to name a server's key. Its signer is in the ledger.
+        let is_a_servers = keys.iter().any(|it| !draft.keys().grants.contains_key(it));
+        let unknown = Vec::from_iter(manifests.lost().filter(|_| is_a_servers));
+        withdraw_all(draft, &manifests.all(), &unknown, &owner)
     })?;
     let mut revoked = Revoked {
         secrets: successors.put_in_place(&keys, &stopped.ledger)?,
@@ -228,13 +232,10 @@ fn free_the_names(
     changed.map(drop)
 }
 
-/// A retired owner's key stands for the origins' keys that follow from it. A name means the ended grants only while
-/// no other has it, and several of those share one only after a fork. A slip of the hand must not pass for a revocation.
+/// A retired owner's key stands for the origins' keys that follow from it. A slip of the hand must not pass for a revocation.
 fn find_keys(known: &Draft, manifests: &[Manifest], given: &str) -> Result<Vec<PeerId>, Error> {
     let keys = known.keys();
-    let named = keys.grants.iter().filter(|(_, it)| it.name == given).map(|(key, _)| *key);
-    let (ended, present): (Vec<_>, Vec<_>) = named.partition(|it| keys.has_ended(*it));
-    let named = if present.is_empty() { ended } else { present };
+    let named = granted_as(keys, given);
     let key = match given.parse::<PeerId>() {
         _ if !named.is_empty() => return Ok(named),
         Ok(key) => key,
@@ -242,8 +243,7 @@ fn find_keys(known: &Draft, manifests: &[Manifest], given: &str) -> Result<Vec<P
     };
     let is_known = keys.grants.contains_key(&key)
         || keys.revoked.contains(&key)
-        || keys.admission == Some(key)
-        || keys.origins.iter().any(|it| it.key == key)
+        || keys.has_server_key(key)
         || manifests.iter().any(|it| keys_of(it).any(|it| it == key));
     let derived = derived_keys(manifests, key);
     match known.game().has_owner(key) {
@@ -252,6 +252,22 @@ fn find_keys(known: &Draft, manifests: &[Manifest], given: &str) -> Result<Vec<P
         false if is_known => Ok(vec![key]),
         false => Err(Error::Key(KeyError::NoSuchKey(given.into()))),
     }
+}
+
+/// A name stands for its present grant. Once that has been revoked, the command is being run again. Only with neither
+/// does it mean a grant that a handover has ended. Several of one kind share a name only after a fork.
+fn granted_as(keys: &Keys, name: &str) -> Vec<PeerId> {
+    let named = keys.grants.iter().filter(|(_, it)| it.name == name).map(|(key, _)| *key);
+    let rank =
+        |key: &PeerId| (keys.has_ended(*key), keys.has_ended(*key) && !keys.revoked.contains(key));
+    let best = named.clone().map(|it| rank(&it)).min();
+    let (meant, others): (Vec<_>, Vec<_>) = named.partition(|it| Some(rank(it)) == best);
+    for key in others.iter().filter(|it| !keys.revoked.contains(it)) {
+        tracing::warn!(
+            "an earlier key had this name too, and its releases stay; to stop those, revoke {key}"
+        );
+    }
+    meant
 }
 
 fn derived_keys(manifests: &[Manifest], owner: PeerId) -> Vec<PeerId> {
@@ -263,17 +279,21 @@ fn keys_of(manifest: &Manifest) -> impl Iterator<Item = PeerId> {
     manifest.origin_keys().chain([manifest.terms().admission, manifest.publisher()])
 }
 
-/// Withdraws the releases that name a revoked key, the live ones first, and returns their versions.
+/// Withdraws the releases that name a revoked key and the `unknown` ones, the live ones first, and returns their versions.
 fn withdraw_all(
     draft: &mut Draft,
     manifests: &[Manifest],
+    unknown: &[PatchId],
     owner: &Identity,
 ) -> Result<Vec<String>, Error> {
     let is_revoked = |key| key != owner.id() && draft.keys().revoked.contains(&key);
     let naming =
         manifests.iter().filter(|it| roster::names_a_revoked_key(draft, it)).map(Manifest::id);
     let signed = draft.releases().filter(|(_, it)| is_revoked(it.signer)).map(|it| it.0);
-    let standing = naming.chain(signed).filter(|it| draft.withdrawal(*it).is_none());
+    let standing = naming
+        .chain(signed)
+        .chain(unknown.iter().copied())
+        .filter(|it| draft.withdrawal(*it).is_none());
     let mut patches = Vec::from_iter(BTreeSet::from_iter(standing));
     let named = BTreeSet::from_iter(draft.channels().flat_map(|(_, it)| it.named()));
     patches.sort_by_key(|it| (!named.contains(it), draft.release(*it).map(|it| it.number)));

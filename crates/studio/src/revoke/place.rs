@@ -37,7 +37,9 @@ impl Place {
     /// Also returns what it says before any origin is heard.
     pub(super) fn open(options: &RevokeOptions, owner: &Identity) -> Result<(Self, Draft), Error> {
         let mut store = match &options.given {
-            None => NamedStore::open(options.config.as_deref())?,
+            None => {
+                NamedStore::open(options.config.as_deref())?.signed_with([&*options.publisher_key])
+            }
             Some(location) => {
                 let mut folders = open_folders(location, options, owner)?;
                 let Some(store) = folders.named_store()? else {
@@ -133,6 +135,11 @@ impl Manifests {
             read => Ok((patch, Some(read?))),
         })?);
         Ok(())
+    }
+
+    /// The releases whose manifests the store lacks.
+    pub(super) fn lost(&self) -> impl Iterator<Item = PatchId> {
+        self.read.iter().filter(|(_, manifest)| manifest.is_none()).map(|(patch, _)| *patch)
     }
 
     pub(super) fn all(&self) -> Vec<Manifest> {

@@ -28,11 +28,14 @@ impl Successors {
             *job = self.read_or_draw(key)?;
         }
         // A grant stays listed, so that this command can be run again by its name.
-        keys.revoked.insert(key);
+        let grant = keys.grants.get(&key).cloned();
+        draft.revoke(key);
+        draft.keys_mut().grants.extend(grant.map(|it| (key, it)));
         Ok(())
     }
 
-    /// Moves each new secret to the file that has held the old one, and returns where they lie.
+    /// Moves each new secret to the file that has held the old one, and returns where they lie. The old secret gets
+    /// another name, since another game may use it.
     pub(super) fn put_in_place(
         &self,
         keys: &[PeerId],
@@ -44,15 +47,17 @@ impl Successors {
             if !files::exists(&waiting)? {
                 continue;
             }
-            let (new, keys) = (files::read_key(&waiting)?.id(), ledger.keys());
-            if keys.admission != Some(new) && keys.origins.iter().all(|it| it.key != new) {
+            if !ledger.keys().has_server_key(files::read_key(&waiting)?.id()) {
                 continue;
             }
             let usual = (0..ORIGINS_MAX).map(origin_name).chain([ADMISSION_FILE.into()]);
             let holds_it = |path: &PathBuf| files::read_key(path).is_ok_and(|it| it.id() == *old);
             let place = usual.map(|name| self.0.join(name)).find(holds_it);
             if let Some(place) = &place {
+                let kept = self.0.join(format!("revoked-{old:.16}.key"));
+                files::write_durably(&kept, &files::read_small(place)?, Readers::OwnerOnly)?;
                 std::fs::rename(&waiting, place).to("write", place)?;
+                files::sync_folder(&self.0).to("sync", &self.0)?;
             }
             secrets.push(place.unwrap_or(waiting));
         }

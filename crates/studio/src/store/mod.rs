@@ -11,7 +11,7 @@ use patchswarm_store::{Address, Polled, S3Settings, Settings, Store, Traffic, Ve
 use patchswarm_trust::{Access, Hint, Ledger, Manifest, PatchId, WebUrl};
 
 use self::copies::CopyFiles;
-use crate::change::{Copies, Home, Swap};
+use crate::change::{Copies, Home, KeyCopies, Swap};
 use crate::error::{Error, NamedError};
 
 /// So many requests to a store are on their way at once.
@@ -27,6 +27,7 @@ pub struct NamedStore {
     copies: CopyFiles,
     /// Set by `init` and `repair`, which work on a store whose ledger is missing, damaged or has other addresses.
     pub(crate) is_repairing: bool,
+    pub(crate) key_copies: KeyCopies,
 }
 
 #[derive(Debug)]
@@ -80,7 +81,13 @@ impl NamedStore {
 
     pub(crate) fn with(store: Store, settings: Settings) -> Self {
         let (store, copies) = (Arc::new(store), CopyFiles::default());
-        Self { settings, store, current: None, copies, is_repairing: false }
+        let key_copies = KeyCopies::default();
+        Self { settings, store, current: None, copies, is_repairing: false, key_copies }
+    }
+
+    /// Has each change read and write the ledger's copy beside these files of keys.
+    pub fn signed_with<'a>(self, keys: impl IntoIterator<Item = &'a Path>) -> Self {
+        Self { key_copies: KeyCopies::beside(keys), ..self }
     }
 
     /// See [`Self::is_repairing`].
@@ -91,7 +98,8 @@ impl NamedStore {
     /// A second handle on the same store, for use during a change.
     pub(crate) fn reopened(&self) -> Self {
         let (settings, store) = (self.settings.clone(), self.store.clone());
-        Self { settings, store, current: None, copies: CopyFiles::default(), is_repairing: false }
+        let (copies, key_copies) = Default::default();
+        Self { settings, store, current: None, copies, is_repairing: false, key_copies }
     }
 
     /// Has each change also write the copy beside this release's manifest.
@@ -233,6 +241,10 @@ impl Home for NamedStore {
         // After a lost reply the store may have been read again, and have gone further.
         let read = self.current.as_ref().and_then(|it| it.ledger.as_ref());
         self.copies.write_all(&self.store, read.filter(|it| it.follows(ledger)).unwrap_or(ledger))
+    }
+
+    fn key_copies(&self) -> Option<&KeyCopies> {
+        Some(&self.key_copies)
     }
 }
 

@@ -5,6 +5,7 @@ mod entries;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::builds::Builds;
 use super::dates::EarlierDates;
 use super::entries::Entries;
 use super::error::LedgerError;
@@ -12,7 +13,7 @@ use super::history::{ChangeId, History};
 use super::keys::{Amnesty, KeyRole, Keys};
 use super::signed::{Body, Ledger, SignedKeys};
 use super::table::{Branches, Side};
-use crate::{Game, Identity, PatchId, PeerId, Statement};
+use crate::{Game, Identity, Manifest, PatchId, PeerId, Statement};
 
 /// What a command has found of a game's ledger.
 #[derive(Clone, Copy, Debug)]
@@ -36,9 +37,12 @@ pub struct Draft {
     keys: Keys,
     /// The owner's signature on the keys as they were found. It serves for as long as they stay so.
     found_keys: Option<SignedKeys>,
+    /// The keys as they were folded, with the change that set each part.
+    folded_keys: Keys,
     /// The highest version of the keys in any copy.
     keys_version: u64,
     withdrawals: BTreeMap<PatchId, Statement>,
+    withdrawn_builds: Builds,
     entries: Entries,
     earlier_dates: EarlierDates,
     /// The latest signature of any copy so far.
@@ -62,8 +66,10 @@ impl Draft {
             history: History::default(),
             keys: Keys::default(),
             found_keys: None,
+            folded_keys: Keys::default(),
             keys_version: 0,
             withdrawals: BTreeMap::new(),
+            withdrawn_builds: Builds::default(),
             entries: Entries::default(),
             earlier_dates: EarlierDates::default(),
             signed_ms: 0,
@@ -109,6 +115,15 @@ impl Draft {
         draft
     }
 
+    /// The ledger in which a new owner takes the game over. The old key may have been stolen, so this believes only the
+    /// `stored` copies, and [overrules](Self::overrule) the `held` ones.
+    pub fn for_a_handover(copies: Copies, change: ChangeId) -> Self {
+        let mut draft = Self::merging(Copies { held: &[], ..copies }, change);
+        let game = draft.game.clone();
+        copies.held.iter().filter(|it| game.continues(it.game())).for_each(|it| draft.overrule(it));
+        draft
+    }
+
     fn fold(&mut self, ledger: &Ledger) {
         let theirs = ledger.body();
         if !self.history.contains(&theirs.change) {
@@ -127,8 +142,20 @@ impl Draft {
                 None if self.history.is_empty() => Side::Theirs,
                 _ => branches.side(ours.unwrap_or(self.change), theirs.keys.set_by),
             };
-            let are_they_later = branches.are_they_later;
-            self.fold_keys(&theirs.keys, side, are_they_later);
+            let their_keys = || theirs.keys.keys.resolved(theirs.keys.set_by);
+            match side {
+                Side::Ours => {}
+                Side::Theirs => {
+                    let ours = std::mem::replace(&mut self.keys, theirs.keys.keys.clone());
+                    self.keys.add_the_stops_of(&ours);
+                    (self.folded_keys, self.found_keys) = (their_keys(), Some(theirs.keys.clone()));
+                }
+                Side::Conflict => {
+                    self.folded_keys.add_the_stops_of(&self.keys);
+                    self.folded_keys = self.folded_keys.folded(&their_keys(), &branches);
+                    (self.keys, self.found_keys) = (self.folded_keys.clone(), None);
+                }
+            }
             self.signed_ms = self.signed_ms.max(theirs.signed_ms);
             self.earlier_dates.add(&theirs.earlier_dates, theirs.signed_ms);
         }
@@ -137,21 +164,6 @@ impl Draft {
             self.renewed_ms = self.renewed_ms.max(ledger.renewed_ms());
         }
         self.follow(ledger);
-    }
-
-    fn fold_keys(&mut self, theirs: &SignedKeys, side: Side, are_they_later: bool) {
-        if let Side::Ours = side {
-            return;
-        }
-        let mut other = theirs.keys.clone();
-        if are_they_later || matches!(side, Side::Theirs) {
-            std::mem::swap(&mut self.keys, &mut other);
-        }
-        match side {
-            Side::Conflict => self.keys.complete_from(&other),
-            _ => self.keys.add_the_stops_of(&other),
-        }
-        self.found_keys = matches!(side, Side::Theirs).then(|| theirs.clone());
     }
 
     /// Follows a stopped key's ledger, and believes none of its entries. A channel that it has changed
@@ -175,6 +187,7 @@ impl Draft {
         self.history.add(&theirs.history, theirs.change);
         self.keys.add_the_stops_of(&theirs.keys.keys);
         self.keys_version = self.keys_version.max(theirs.keys.version);
+        self.withdrawn_builds.add_all(&theirs.withdrawn_builds);
         for (patch, withdrawal) in &theirs.withdrawals {
             self.withdraw(*patch, withdrawal.clone());
         }
@@ -199,13 +212,14 @@ impl Draft {
         self.keys
             .amnesties
             .extend(self.amnesty_from_ms.map(|from_ms| Amnesty { from_ms, until_ms: signed_ms }));
-        let Self { game, change, history, keys, withdrawals, entries, .. } = self;
+        let Self { game, change, history, mut keys, withdrawals, entries, .. } = self;
         let still_serves = |it: &SignedKeys| {
             it.keys == keys && it.version == self.keys_version && it.is_signed(&game)
         };
         let keys = match self.found_keys.filter(still_serves) {
             Some(found) => found,
             None if is_owner => {
+                keys.note_changes(&self.folded_keys, change);
                 SignedKeys::sign(&game, keys, self.keys_version.saturating_add(1), change, signer)
             }
             None => return Err(LedgerError::NeedsOwner),
@@ -216,6 +230,7 @@ impl Draft {
             change,
             history,
             withdrawals,
+            withdrawn_builds: self.withdrawn_builds,
             entries,
             earlier_dates: self.earlier_dates.kept_at(signed_ms),
             signer: signer.id(),
@@ -314,6 +329,11 @@ impl Draft {
         self.amnesty_from_ms = Some(changes.filter(|it| *it <= since_ms).max().unwrap_or(0));
     }
 
+    /// Has the ledger dated by its signer's clock, if an earlier signer's was past this Unix time.
+    pub fn forget_a_date_after(&mut self, latest_ms: u64) {
+        self.renewed_ms = if self.renewed_ms > latest_ms { 0 } else { self.renewed_ms };
+    }
+
     /// Stops a key for good.
     pub fn revoke(&mut self, key: PeerId) {
         self.keys.grants.remove(&key);
@@ -338,6 +358,14 @@ impl Draft {
         let is_final = || withdrawal.reason_for(patch) != Some(Self::REISSUE_REASON);
         if self.withdrawal(patch).is_none() || (self.awaits_reissue(patch) && is_final()) {
             self.withdrawals.insert(patch, withdrawal);
+        }
+    }
+
+    /// Stops every manifest of this release's build, if the release is withdrawn for good. A store that has been restored
+    /// may no longer know the ids under which the build was signed again.
+    pub fn withdraw_the_build_of(&mut self, release: &Manifest) {
+        if self.withdrawal(release.id()).is_some() && !self.awaits_reissue(release.id()) {
+            self.withdrawn_builds.add(release);
         }
     }
 

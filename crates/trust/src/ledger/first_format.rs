@@ -6,7 +6,6 @@
 use serde::Deserialize;
 
 use super::channel::{ChannelState, Imported};
-use super::dates::EarlierDates;
 use super::entries::{Entries, OpenPush};
 use super::error::LedgerError;
 use super::history::History;
@@ -50,8 +49,19 @@ pub(super) fn read_body(reader: &mut Reader) -> Result<Body, LedgerError> {
     let (signer, signed_ms) = reader.value()?;
     let (channels, pushes) = (channels.map(Channel::converted), pushes.map(Push::converted));
     let entries = Entries { channels, releases, servers, deadlines, unlocks, pushes };
-    let earlier_dates = EarlierDates::default();
-    Ok(Body { game, keys, change, history, withdrawals, entries, earlier_dates, signer, signed_ms })
+    let (withdrawn_builds, earlier_dates) = Default::default();
+    Ok(Body {
+        game,
+        keys,
+        change,
+        history,
+        withdrawals,
+        withdrawn_builds,
+        entries,
+        earlier_dates,
+        signer,
+        signed_ms,
+    })
 }
 
 impl Channel {

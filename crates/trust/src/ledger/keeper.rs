@@ -1,7 +1,7 @@
 //! An origin's rules: when it may confirm a release, whose ledgers it takes, and what a receipt means.
 //!
 //! An origin cannot tell a restart from a restored disk. It is therefore unsure after each start, until it has
-//! read its sources. A receipt says that both the disk and a source have a change, so either may lose it.
+//! read its sources past every cache, or has been attested to. A receipt says that both the disk and a source have a change, so either may lose it.
 
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,8 @@ struct Source {
     last_read: Option<Ledger>,
     /// Whether some read in this run has not forked from the memory.
     has_agreed: bool,
+    /// Whether no cache can have answered such a read.
+    has_agreed_directly: bool,
 }
 
 /// Why an origin gives no receipt for a ledger.
@@ -65,21 +67,34 @@ impl Keeper {
         self.sources.iter().map(|source| source.last_read.as_ref())
     }
 
-    /// Takes what the source with this index has given to a read that began after the start. `None` means
-    /// that it certainly has no ledger. The origin is sure once every source has agreed with it.
+    /// Takes what the source with this index has itself given to a read that began after the start. `None` means
+    /// that it certainly has no ledger. The origin is sure once every source has so agreed with it.
     pub fn source_read(&mut self, index: usize, found: Option<&Ledger>) -> Relation {
+        let relation = self.cache_read(index, found);
+        self.sources[index].has_agreed_directly |= agrees(relation);
+        self.is_sure |= self.sources.iter().all(|source| source.has_agreed_directly);
+        relation
+    }
+
+    /// The same for an answer that a cache may have given. That shows what the source has once had, and not that it
+    /// has nothing later.
+    pub fn cache_read(&mut self, index: usize, found: Option<&Ledger>) -> Relation {
         let relation = self.take_read(found);
         let source = &mut self.sources[index];
         source.last_read = found.filter(|_| relation != Relation::Foreign).cloned();
         source.has_agreed |= agrees(relation);
-        self.is_sure |= self.sources.iter().all(|source| source.has_agreed);
         relation
     }
 
-    /// Takes what the owner has read from its folders since it opened its link to this run. That stands
-    /// in for a source only where there is none.
+    /// Whether the origin is unsure, and an [attestation](Self::attested) would end that.
+    pub fn awaits_attestation(&self) -> bool {
+        !self.is_sure && self.sources.iter().all(|source| source.has_agreed)
+    }
+
+    /// Takes what the owner has read from its folders or its store since it opened its link to this run. That stands
+    /// in for the source behind a cache, or where there is none.
     pub fn attested(&mut self, found: Option<&Ledger>) -> Relation {
-        if !self.sources.is_empty() {
+        if !self.awaits_attestation() {
             return found.and_then(|it| self.offered(it)).unwrap_or(Relation::Same);
         }
         let relation = self.take_read(found);
@@ -94,9 +109,13 @@ impl Keeper {
     }
 
     /// Takes a ledger from a link that the game's owner has opened. An origin with no source takes it
-    /// even while unsure, and stays so.
+    /// even while unsure, and stays so. Any other unsure one keeps its withdrawals, since those need no source.
     pub fn offered_by_owner(&mut self, ledger: &Ledger) -> Option<Relation> {
-        (self.is_sure || self.sources.is_empty()).then(|| self.memory.take(ledger))
+        if self.is_sure || self.sources.is_empty() {
+            return Some(self.memory.take(ledger));
+        }
+        ledger.withdrawals().for_each(|(patch, it)| self.memory.keep_withdrawal(patch, it));
+        None
     }
 
     /// See [`Memory::take_withdrawal`]. A withdrawal needs no source.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::{GRANTS_MAX, LedgerError, check_count, check_name, check_text};
 use super::history::ChangeId;
+use super::table::{Branches, Side};
 use crate::{ORIGINS_MAX, Origin, PeerId, TermsError};
 
 /// A game's keys, origins and store.
@@ -127,6 +128,11 @@ impl Keys {
         self.grants.get(&key).is_some_and(|it| it.role == KeyRole::Ended)
     }
 
+    /// Whether `key` is the admission key, or a running or a spare origin's.
+    pub fn has_server_key(&self, key: PeerId) -> bool {
+        self.admission == Some(key) || self.origins.iter().any(|it| it.key == key)
+    }
+
     /// The origins that have an address.
     pub fn running_origins(&self) -> impl Iterator<Item = Origin> {
         let origin = |it: &RosterOrigin| Some(Origin { key: it.key, address: it.address.clone()? });
@@ -143,18 +149,88 @@ impl Keys {
         self.revoked.is_superset(&earlier.revoked) && self.amnesties.is_superset(&earlier.amnesties)
     }
 
-    /// Adds whatever the `other` keys have and these lack. The roster stays, unless it is empty.
-    pub(super) fn complete_from(&mut self, other: &Self) {
-        for (key, grant) in &other.grants {
-            self.grants.entry(*key).or_insert_with(|| grant.clone());
+    /// The same keys, with the change that has set them all named for each part that names none.
+    pub(super) fn resolved(&self, set_by: ChangeId) -> Self {
+        let mut keys = self.clone();
+        let Provenance { origins_set_by, admission_set_by, store_set_by, .. } =
+            &mut keys.provenance;
+        [origins_set_by, admission_set_by, store_set_by]
+            .into_iter()
+            .for_each(|it| _ = it.get_or_insert(set_by));
+        keys
+    }
+
+    /// Names `change` for each part that differs from the [resolved](Self::resolved) keys `before` it.
+    pub(super) fn note_changes(&mut self, before: &Self, change: ChangeId) {
+        let set_by =
+            |is_same: bool, old: Option<ChangeId>| old.filter(|_| is_same).or(Some(change));
+        let (new, old) = (&mut self.provenance, &before.provenance);
+        new.origins_set_by = set_by(self.origins == before.origins, old.origins_set_by);
+        new.admission_set_by = set_by(self.admission == before.admission, old.admission_set_by);
+        new.store_set_by = set_by(self.store == before.store, old.store_set_by);
+    }
+
+    /// The keys after two branches have each changed them. Both must be [resolved](Self::resolved).
+    ///
+    /// Each part comes from the branch that has changed it. Where both have, the later one gets what it lacks from the
+    /// other, and no revoked key keeps a job that another key can have.
+    pub(super) fn folded(&self, theirs: &Self, branches: &Branches) -> Self {
+        let (later, earlier) =
+            if branches.are_they_later { (theirs, self) } else { (self, theirs) };
+        let mut keys = later.clone();
+        keys.add_the_stops_of(earlier);
+        keys.provenance.derived.extend(&earlier.provenance.derived);
+        for (key, grant) in &earlier.grants {
+            keys.grants.entry(*key).or_insert_with(|| grant.clone());
         }
-        if self.origins.is_empty() {
-            self.origins.clone_from(&other.origins);
+        keys.grants.retain(|key, _| !keys.revoked.contains(key));
+
+        let choose = |set_by: fn(&Provenance) -> Option<ChangeId>| {
+            let [ours, their_change] =
+                [self, theirs].map(|it| set_by(&it.provenance).unwrap_or(branches.change));
+            match branches.side(ours, their_change) {
+                Side::Ours => (Some(self), Some(ours)),
+                Side::Theirs => (Some(theirs), Some(their_change)),
+                Side::Conflict => (None, Some(branches.change)),
+            }
+        };
+        let winner;
+        (winner, keys.provenance.origins_set_by) = choose(|it| it.origins_set_by);
+        keys.origins = winner.map_or_else(|| keys.roster_with(earlier), |it| it.origins.clone());
+        let winner;
+        (winner, keys.provenance.admission_set_by) = choose(|it| it.admission_set_by);
+        let both = later.admission.into_iter().chain(earlier.admission);
+        keys.admission = winner
+            .map_or_else(|| both.min_by_key(|it| keys.revoked.contains(it)), |it| it.admission);
+        let winner;
+        (winner, keys.provenance.store_set_by) = choose(|it| it.store_set_by);
+        keys.store = winner
+            .map_or(later.store.as_ref().or(earlier.store.as_ref()), |it| it.store.as_ref())
+            .cloned();
+        keys
+    }
+
+    /// This roster, with the `other`'s further origins and its successors of revoked keys.
+    fn roster_with(&self, other: &Self) -> Vec<RosterOrigin> {
+        let stands = |key: &PeerId| !self.revoked.contains(key);
+        let mut running = Vec::from_iter(self.running_origins());
+        for origin in other.running_origins().filter(|it| stands(&it.key)) {
+            let is_listed = running.iter().any(|it| it.key == origin.key);
+            match running.iter_mut().find(|it| it.address == origin.address) {
+                Some(there) if !is_listed && !stands(&there.key) => *there = origin,
+                None if !is_listed => running.push(origin),
+                _ => {}
+            }
         }
-        self.admission = self.admission.or(other.admission);
-        self.store = self.store.take().or_else(|| other.store.clone());
-        self.add_the_stops_of(other);
-        self.grants.retain(|key, _| !self.revoked.contains(key));
+        let spares = if self.origins.is_empty() { other } else { self }.spare_origins();
+        let spares = spares.filter(|key| stands(key) && running.iter().all(|it| it.key != *key));
+        let listed = running
+            .iter()
+            .map(|it| RosterOrigin { key: it.key, address: Some(it.address.clone()) });
+        listed
+            .chain(spares.map(|key| RosterOrigin { key, address: None }))
+            .take(ORIGINS_MAX)
+            .collect()
     }
 
     pub(super) fn add_the_stops_of(&mut self, other: &Self) {

@@ -69,6 +69,11 @@ impl Memory {
         listed.or_else(|| self.stops.withdrawals.get(&patch))
     }
 
+    /// Whether every release that this ledger has withdrawn is withdrawn here too.
+    pub fn has_the_withdrawals_of(&self, ledger: &Ledger) -> bool {
+        ledger.withdrawals().all(|(patch, _)| self.withdrawal(patch).is_some())
+    }
+
     /// The withdrawals that the ledger lacks.
     pub fn loose_withdrawals(&self) -> impl Iterator<Item = (PatchId, &Statement)> {
         self.stops.withdrawals.iter().map(|(patch, statement)| (*patch, statement))

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::builds::Builds;
 use super::channel::ChannelState;
 use super::dates::EarlierDates;
 use super::entries::{Entries, OpenPush, Servers};
@@ -17,7 +18,9 @@ use super::keys::{KeyRole, Keys, Provenance};
 use super::reader::{Reader, append};
 use super::releases::KeptRelease;
 use crate::domain::{Derive, GamePart, Message};
-use crate::{Deadline, Digest, Game, Identity, PatchId, PeerId, Signature, Statement, Unlocking};
+use crate::{
+    Deadline, Digest, Game, Identity, Manifest, PatchId, PeerId, Signature, Statement, Unlocking,
+};
 
 /// The first bytes of a ledger's file, and those that every version of it will have.
 const FILE_LABEL: &[u8] = b"patchswarm ledger 2\n";
@@ -89,6 +92,7 @@ pub(super) struct Body {
     pub(super) change: ChangeId,
     pub(super) history: History,
     pub(super) withdrawals: BTreeMap<PatchId, Statement>,
+    pub(super) withdrawn_builds: Builds,
     pub(super) entries: Entries,
     pub(super) earlier_dates: EarlierDates,
     pub(super) signer: PeerId,
@@ -284,6 +288,11 @@ impl Ledger {
         &self.body().keys.keys
     }
 
+    /// The last change of the [`keys`](Self::keys).
+    pub fn keys_set_by(&self) -> ChangeId {
+        self.body().keys.set_by
+    }
+
     /// The owner, or a granted key.
     pub fn signer(&self) -> PeerId {
         self.body().signer
@@ -360,6 +369,11 @@ impl Ledger {
         self.body().withdrawals.iter().map(|(patch, statement)| (*patch, statement))
     }
 
+    /// Whether this release's build is withdrawn for good, under this id or another.
+    pub fn has_withdrawn_the_build_of(&self, release: &Manifest) -> bool {
+        self.body().withdrawn_builds.has(release)
+    }
+
     /// Whether the ledger keeps this release, has amended it or has withdrawn it.
     pub fn mentions(&self, patch: PatchId) -> bool {
         self.release(patch).is_some()
@@ -384,6 +398,7 @@ impl Ledger {
                 && ours.game.continues(&theirs.game)
                 && ours.keys.version >= theirs.keys.version
                 && ours.keys.keys.keep_the_stops_of(&theirs.keys.keys)
+                && ours.withdrawn_builds.has_all_of(&theirs.withdrawn_builds)
                 && theirs.withdrawals.keys().all(|patch| ours.withdrawals.contains_key(patch)))
     }
 
@@ -393,6 +408,7 @@ impl Ledger {
         ours.history.len() == earlier.change_count()
             && self.follows(earlier)
             && (&ours.game, &ours.keys) == (&theirs.game, &theirs.keys)
+            && ours.withdrawn_builds == theirs.withdrawn_builds
             && (&ours.withdrawals, &ours.entries) == (&theirs.withdrawals, &theirs.entries)
     }
 
@@ -452,7 +468,7 @@ impl Body {
         let (game, mut keys): (_, SignedKeys) = reader.value()?;
         keys.keys.provenance = reader.value()?;
         let (change, history) = (reader.value()?, History::read(reader)?);
-        let (withdrawals, entries) = (reader.value()?, Entries::read(reader)?);
+        let ((withdrawals, withdrawn_builds), entries) = (reader.value()?, Entries::read(reader)?);
         let (earlier_dates, signer, signed_ms) = reader.value()?;
         Ok(Self {
             game,
@@ -460,6 +476,7 @@ impl Body {
             change,
             history,
             withdrawals,
+            withdrawn_builds,
             entries,
             earlier_dates,
             signer,
@@ -469,7 +486,7 @@ impl Body {
 
     fn write(&self, file: &mut Vec<u8>) {
         append(file, &(&self.game, &self.keys, &self.keys.keys.provenance));
-        append(file, &(self.change, &self.history, &self.withdrawals));
+        append(file, &(self.change, &self.history, &self.withdrawals, &self.withdrawn_builds));
         self.entries.write(file);
         append(file, &(&self.earlier_dates, self.signer, self.signed_ms));
     }

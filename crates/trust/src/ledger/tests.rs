@@ -54,6 +54,8 @@ fn first() -> Ledger {
     for (key, role) in [(GRANTED, KeyRole::Push), (RENEWER, KeyRole::Renew)] {
         draft.keys_mut().grants.insert(identity(key).id(), GrantedKey { name: "ci".into(), role });
     }
+    let spare = |key| RosterOrigin { key, address: None };
+    draft.keys_mut().origins = release(1).origin_keys().map(spare).collect();
     promote(&mut draft, LIVE, &release(1), 1000);
     draft.sign(&identity(PUBLISHER), 1000).unwrap()
 }
@@ -446,5 +448,51 @@ fn a_release_that_only_a_fork_keeps_passes_the_pin_and_awaits_that_sides_confirm
         let revoked = after(&ours, 4, PUBLISHER, |it| it.revoke(identity(GRANTED).id()));
         let revoked = manifest.with_ledger(&revoked).0;
         assert!(!revoked.matches_pin(game().pin()) && !revoked.may_stand());
+    }
+}
+
+#[test]
+fn a_granted_keys_release_stands_only_with_the_rosters_origins() {
+    let stands = |signer: u8, spare: u8| {
+        let terms =
+            Terms { game: Some(game()), spare_origins: vec![identity(spare).id()], ..terms() };
+        let release =
+            Manifest::sign_objects(&[Object::of(b"x")], b"", [0; 16], 64, terms, &identity(signer));
+        let release = release.unwrap();
+        let ledger = after(&first(), 2, GRANTED, |it| promote(it, LIVE, &release, 2000));
+        release.with_ledger(&ledger).0.stands()
+    };
+    assert_eq!(
+        [stands(GRANTED, 30), stands(GRANTED, STRANGER), stands(PUBLISHER, STRANGER)],
+        [true, false, true]
+    );
+}
+
+#[test]
+fn a_withdrawn_build_takes_no_other_with_its_salt() {
+    let (bad, good) = (release_by(GRANTED, 2), release(3));
+    let ledger = after(&first(), 2, PUBLISHER, |draft| {
+        withdraw(draft, bad.id());
+        [&bad, &good].into_iter().for_each(|it| draft.withdraw_the_build_of(it));
+    });
+    let ledger = Ledger::from_bytes(&ledger.to_bytes()).unwrap();
+    let again = bad.reissued(bad.terms().clone(), &identity(PUBLISHER)).unwrap();
+    assert_eq!([again, good].map(|it| it.with_ledger(&ledger).0.stands()), [false, true]);
+}
+
+#[test]
+fn two_rosters_that_have_both_changed_keep_each_origin_and_no_revoked_key() {
+    let at = |key: u8, port: u8| RosterOrigin {
+        key: identity(key).id(),
+        address: Some(format!("a:{port}")),
+    };
+    let base = after(&first(), 2, PUBLISHER, |it| it.keys_mut().origins = vec![at(40, 1)]);
+    for [replacing, adding] in [[3, 4], [4, 3]] {
+        let replaced = after(&base, replacing, PUBLISHER, |draft| {
+            draft.revoke(identity(40).id());
+            draft.keys_mut().origins = vec![at(41, 1)];
+        });
+        let added = after(&base, adding, PUBLISHER, |it| it.keys_mut().origins.push(at(42, 2)));
+        assert_eq!(fold(&[replaced], &[added]).keys().origins, [at(41, 1), at(42, 2)]);
     }
 }

@@ -71,22 +71,27 @@ impl Manifest {
     }
 
     /// Whether the release may be confirmed: it is not withdrawn, names no revoked key, and has the
-    /// owner's signature or a place in the ledger.
+    /// owner's signature or a place in the ledger. A granted key's must also name only origins of the owner's choice.
     pub fn stands(&self) -> bool {
-        self.stands_if(self.is_kept())
+        self.stands_by(self.ledger().filter(|_| self.is_kept()))
     }
 
     /// Whether the release [`stands`](Self::stands), or would once the other side of a fork is confirmed.
     pub fn may_stand(&self) -> bool {
-        self.stands_if(self.keeping_ledger().is_some())
+        self.stands_by(self.keeping_ledger())
     }
 
-    fn stands_if(&self, is_kept: bool) -> bool {
+    fn stands_by(&self, keeping: Option<&Ledger>) -> bool {
         let is_the_owners = self.memory().is_none_or(|it| self.publisher() == it.game().owner());
-        !self.is_stopped() && (is_the_owners || is_kept)
+        // An origin of a thief's own would confirm its release after the revocation, and frame honest peers.
+        let is_allowed = |ledger: &Ledger| {
+            let is_in_the_roster = |key| ledger.keys().origins.iter().any(|it| it.key == key);
+            ledger.game().has_owner(self.publisher()) || self.origin_keys().all(is_in_the_roster)
+        };
+        !self.is_stopped() && (is_the_owners || keeping.is_some_and(is_allowed))
     }
 
-    /// Whether the release is withdrawn, is the way back to one that is, or names a revoked key.
+    /// Whether the release is withdrawn under any id, is the way back to one that is, or names a revoked key.
     pub fn is_stopped(&self) -> bool {
         let Some(memory) = self.memory() else { return self.withdrawal().is_some() };
         let mut named = self.origin_keys().chain([self.publisher(), self.terms().admission]);
@@ -97,6 +102,11 @@ impl Manifest {
             reason.is_some_and(|it| it != Draft::REISSUE_REASON)
         };
         self.withdrawal().is_some()
+            || memory
+                .ledger()
+                .into_iter()
+                .chain(memory.forks())
+                .any(|it| it.has_withdrawn_the_build_of(self))
             || entry.is_some_and(|it| it.predecessors().any(is_stopped))
             || named.any(|key| memory.is_revoked(key))
     }

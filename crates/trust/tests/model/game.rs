@@ -6,9 +6,9 @@
 use std::collections::HashMap;
 
 use patchswarm_trust::{
-    ChangeId, ChannelState, Copies, Draft, Game, GrantedKey, Identity, Imported, Keeper,
-    KeptRelease, KeyRole, Ledger, LedgerId, Manifest, Memory, Object, PatchId, Relation,
-    ReleaseEntry, RosterOrigin, Statement, Terms,
+    Access, ChangeId, ChannelState, Copies, Draft, Game, GrantedKey, Identity, Imported, Keeper,
+    KeptRelease, KeyRole, Ledger, LedgerId, Manifest, Memory, NamedStore, Object, PatchId, PeerId,
+    Relation, ReleaseEntry, RosterOrigin, Statement, Terms,
 };
 
 pub(crate) const CHANNELS: [&str; 2] = ["live.channel", "beta.channel"];
@@ -29,6 +29,14 @@ pub(crate) enum Command {
     Promote(u8),
     /// Of the first release.
     Withdraw,
+    /// The same while the store is down, so that only the origins get it.
+    WithdrawAlone,
+    /// The same as `Withdraw`, naming the release's id and not its build.
+    WithdrawTheId,
+    /// Forgets every release that is not live.
+    Prune,
+    /// A repair that gives the store another address.
+    Move,
     /// Of the granted key.
     Revoke,
     /// The first step of revoking a key that every release so far names, such as the admission key.
@@ -38,6 +46,8 @@ pub(crate) enum Command {
     /// The same, as if the studio had named every release as good.
     ReissueAll,
     HandOver,
+    /// The same, believing what the origins hold.
+    HandOverAll,
     AddOrigin,
     Repair,
     /// Of the live channel, from a file with this serial.
@@ -53,7 +63,10 @@ pub(crate) enum Thief {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Event {
     SourceGives(Option<LedgerNo>),
+    CacheGives(Option<LedgerNo>),
     IsHanded(LedgerNo),
+    OwnerHands(LedgerNo),
+    OwnerAttests(LedgerNo),
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -90,6 +103,15 @@ fn origin(index: usize) -> RosterOrigin {
     RosterOrigin { key: key(10 + index as u8).id(), address: Some(format!("origin{index}:1")) }
 }
 
+fn moved_store() -> NamedStore {
+    let [address, url] = ["/new", "https://new.example"].map(String::from);
+    NamedStore { address, url, direct: None, access: Access::Open, services: Vec::new() }
+}
+
+fn admission(is_replaced: bool) -> PeerId {
+    key(4 + u8::from(is_replaced)).id()
+}
+
 /// The release whose build this one has.
 pub(crate) fn build_of(release: u8) -> u8 {
     release % AGAIN
@@ -110,7 +132,9 @@ impl Rules {
         let release = |number: u8| {
             let signer = thief.filter(|_| number == FORGED).map_or(key(1), Thief::key);
             let terms = Terms { game: Some(game.clone()), ..Terms::example(key(10).id()) };
-            Manifest::sign_objects(&[Object::of(b"x")], &[number], [0; 16], 64, terms, &signer)
+            let terms = Terms { admission: admission(number >= AGAIN), ..terms };
+            let index = [build_of(number)];
+            Manifest::sign_objects(&[Object::of(b"x")], &index, [0; 16], 64, terms, &signer)
         };
         let releases = (0..=AGAIN + FORGED).map(|number| release(number).unwrap()).collect();
         let (ledgers, ledger_numbers, keepers, keeper_numbers) = Default::default();
@@ -166,6 +190,9 @@ impl Rules {
     fn begin(&self, mut draft: Draft) -> Draft {
         let keys = draft.keys_mut();
         keys.origins = (0..self.origins).map(origin).collect();
+        keys.origins
+            .extend((self.origins == 0).then(|| RosterOrigin { address: None, ..origin(0) }));
+        keys.admission = Some(admission(false));
         keys.grants.insert(key(3).id(), GrantedKey { name: "ci".into(), role: KeyRole::Push });
         draft
     }
@@ -197,6 +224,13 @@ impl Rules {
                 patch,
                 Statement::withdrawal(patch, signer, Draft::REISSUE_REASON).unwrap(),
             );
+        }
+    }
+
+    fn prune(draft: &mut Draft) {
+        let is_unnamed = |patch: &PatchId| draft.channels().all(|(_, it)| !it.names(*patch));
+        for patch in Vec::from_iter(draft.releases().map(|it| it.0).filter(is_unnamed)) {
+            draft.remove_release(patch);
         }
     }
 
@@ -247,23 +281,38 @@ impl Rules {
         if draft.is_first() {
             draft = self.begin(draft);
         }
+        for (patch, withdrawal) in heard().flat_map(|it| it.memory().loose_withdrawals()) {
+            draft.take_withdrawal(patch, withdrawal);
+        }
         let mut signer = owners().into_iter().find(|it| it.id() == draft.game().owner())?;
         match *command {
             Command::Promote(channel) => {
                 self.promote(&mut draft, CHANNELS[usize::from(channel)], *number);
             }
-            Command::Withdraw => self.withdraw(&mut draft, FIRST, &signer),
+            Command::Withdraw => {
+                self.withdraw(&mut draft, FIRST, &signer);
+                draft.withdraw_the_build_of(&self.releases[usize::from(FIRST)]);
+            }
+            Command::WithdrawAlone | Command::WithdrawTheId => {
+                self.withdraw(&mut draft, FIRST, &signer)
+            }
+            Command::Prune => Self::prune(&mut draft),
+            Command::Move => draft.keys_mut().store = Some(moved_store()),
             Command::Revoke => {
                 draft.revoke(key(3).id());
                 Self::withdraw_provisionally(&mut draft, |it| it.signer == key(3).id(), &signer);
             }
-            Command::RevokeCommonKey => Self::withdraw_provisionally(&mut draft, |_| true, &signer),
+            Command::RevokeCommonKey => {
+                draft.keys_mut().admission = Some(admission(true));
+                Self::withdraw_provisionally(&mut draft, |_| true, &signer);
+            }
             Command::Reissue => self.reissue(&mut draft, false),
             Command::ReissueAll => self.reissue(&mut draft, true),
-            Command::HandOver => {
-                draft = Draft::merging(Copies { stored: &own, held: &[], ..copies }, change);
+            Command::HandOver | Command::HandOverAll => {
+                if *command == Command::HandOver {
+                    draft = Draft::for_a_handover(Copies { stored: &own, ..copies }, change);
+                }
                 draft.hand_over(&first, second.id()).ok()?;
-                held.iter().for_each(|it| draft.overrule(it));
                 signer = second;
             }
             Command::AddOrigin => draft.keys_mut().origins.push(origin(self.origins)),
@@ -311,7 +360,10 @@ impl Rules {
         let mut changed = self.keeper(keeper).clone();
         match event {
             Event::SourceGives(it) => _ = changed.source_read(0, it.map(|it| self.ledger(it))),
+            Event::CacheGives(it) => _ = changed.cache_read(0, it.map(|it| self.ledger(it))),
             Event::IsHanded(it) => _ = changed.offered(self.ledger(it)),
+            Event::OwnerHands(it) => _ = changed.offered_by_owner(self.ledger(it)),
+            Event::OwnerAttests(it) => _ = changed.attested(Some(self.ledger(it))),
         }
         let changed = self.number_keeper(changed);
         self.taken.insert((keeper, event), changed);
@@ -335,11 +387,27 @@ impl Rules {
         self.ledger(ledger).channel(CHANNELS[channel])?.live.map(|it| self.number_of(it))
     }
 
-    /// The builds of the `releases`, with a bit for each. One that is signed again counts if the ledger keeps it.
-    pub(crate) fn builds_of(&self, releases: u16, ledger: Option<LedgerNo>) -> u16 {
-        let kept = ledger.into_iter().flat_map(|it| self.ledger(it).releases());
+    /// The builds of the `releases`, with a bit for each. One that is signed again counts if a ledger of the `past` keeps it.
+    pub(crate) fn builds_of(&self, releases: u16, past: &[LedgerNo]) -> u16 {
+        let kept = past.iter().flat_map(|it| self.ledger(*it).releases());
         let kept = kept.fold(0, |all, (patch, _)| all | 1 << self.number_of(patch));
         releases & ((1 << AGAIN) - 1) | (releases & kept) >> AGAIN
+    }
+
+    /// Whether the ledger has this command's change in its history, and not in its keys.
+    pub(crate) fn has_lost_keys(&self, ledger: LedgerNo, command: Command, number: u8) -> bool {
+        let (ledger, keys) = (self.ledger(ledger), self.ledger(ledger).keys());
+        ledger.has_seen(ChangeId([number; 16]))
+            && match command {
+                Command::AddOrigin => !keys.origins.contains(&origin(self.origins)),
+                Command::RevokeCommonKey => keys.admission != Some(admission(true)),
+                Command::Move => keys.store.is_none(),
+                _ => false,
+            }
+    }
+
+    pub(crate) fn has_withdrawn_the_first(&self, keeper: KeeperNo) -> bool {
+        self.keeper(keeper).memory().withdrawal(self.releases[usize::from(FIRST)].id()).is_some()
     }
 
     pub(crate) fn keeps_the_forged_release(&self, ledger: LedgerNo) -> bool {

@@ -12,7 +12,8 @@ mod game;
 mod world;
 
 use game::Command::{
-    self, AddOrigin, HandOver, Import, Promote, Reissue, Repair, Revoke, RevokeCommonKey, Withdraw,
+    self, AddOrigin, HandOver, Import, Move, Promote, Prune, Reissue, Repair, Revoke,
+    RevokeCommonKey, Withdraw, WithdrawAlone,
 };
 use game::Thief;
 use world::{Rule, Scene};
@@ -21,7 +22,15 @@ const LIVE: Command = Promote(0);
 const BETA: Command = Promote(1);
 
 const fn scene(origins: usize, commands: &'static [Command]) -> Scene {
-    Scene { origins, commands, starts: 0, restores: 0, thief: None, is_by_hand: false }
+    Scene {
+        origins,
+        commands,
+        starts: 0,
+        restores: 0,
+        thief: None,
+        is_by_hand: false,
+        has_a_cache: false,
+    }
 }
 
 const LONE: Scene = Scene { starts: 2, restores: 1, ..scene(1, &[Withdraw, LIVE]) };
@@ -39,6 +48,11 @@ const STEP_BACK: Scene =
     Scene { starts: 1, restores: 1, thief: THIEF, ..scene(1, &[Revoke, Reissue]) };
 const TWO_REVOCATIONS: Scene =
     Scene { thief: THIEF, ..scene(1, &[RevokeCommonKey, Reissue, Revoke]) };
+const BEHIND_A_CACHE: Scene = Scene { starts: 2, has_a_cache: true, ..scene(1, &[Withdraw, LIVE]) };
+const OUTAGE: Scene = Scene { starts: 2, ..scene(1, &[WithdrawAlone, LIVE]) };
+const LOST_REISSUE: Scene =
+    Scene { restores: 1, ..scene(1, &[RevokeCommonKey, Reissue, Withdraw]) };
+const STOLEN_OWNER: Scene = Scene { thief: Some(Thief::OfTheFirstOwner), ..scene(1, &[HandOver]) };
 
 macro_rules! holds {
     ($($name:ident: $scene:expr;)*) => {$(
@@ -84,6 +98,13 @@ holds! {
     a_handover_after_a_theft: Scene {
         starts: 1, restores: 1, thief: Some(Thief::OfTheFirstOwner), ..scene(1, &[HandOver, LIVE])
     };
+    a_handover_beside_a_thief: STOLEN_OWNER;
+    an_origin_behind_a_cache: BEHIND_A_CACHE;
+    a_withdrawal_that_travels_alone: OUTAGE;
+    a_restore_to_a_new_address: Scene { restores: 1, ..scene(1, &[AddOrigin, Move, Repair]) };
+    a_revocation_and_a_new_address: Scene { restores: 1, ..scene(1, &[RevokeCommonKey, Move, Repair]) };
+    pruning: Scene { starts: 1, restores: 1, ..scene(1, &[LIVE, Prune, Withdraw]) };
+    pruning_a_thiefs_release: Scene { restores: 1, thief: THIEF, ..scene(1, &[Revoke, Reissue, Prune]) };
     an_added_origin: Scene { starts: 1, restores: 1, ..scene(1, &[AddOrigin, Withdraw]) };
     an_origin_added_at_a_fork: ADDED_AT_A_FORK;
     an_origin_added_by_hand: Scene { is_by_hand: true, ..scene(1, &[AddOrigin, LIVE]) };
@@ -113,5 +134,9 @@ breaks! {
     breaks_if_an_origin_starts_before_it_is_added: AdditionFirst in ADDED_AT_A_FORK;
     breaks_if_a_revocation_signs_every_release_again: OwnersBuildsOnly in STEP_BACK;
     breaks_if_another_revocation_does: OwnersBuildsOnly in TWO_REVOCATIONS;
+    breaks_if_a_cache_makes_an_origin_sure: NoCacheMakesSure in BEHIND_A_CACHE;
+    breaks_if_a_handover_believes_the_origins: HandoverOverrules in STOLEN_OWNER;
+    breaks_if_a_withdrawal_names_only_an_id: BuildIsWithdrawn in LOST_REISSUE;
+    breaks_if_any_answer_counts_in_an_outage: OnlyKeepersCount in OUTAGE;
     breaks_if_disk_and_source_both_lose_a_change: OneCopySurvives in BY_HAND;
 }

@@ -17,6 +17,8 @@ pub(crate) struct Scene {
     pub(crate) thief: Option<Thief>,
     /// No store is named: a command reads any copy, and any copy may be uploaded at any time.
     pub(crate) is_by_hand: bool,
+    /// The origins read the store through a cache, which may give any ledger of the past.
+    pub(crate) has_a_cache: bool,
 }
 
 /// The rules that lie outside the ledger's own code, and one assumption. The model breaks without each.
@@ -42,6 +44,14 @@ pub(crate) enum Rule {
     AdditionFirst,
     /// A revocation signs no release of a granted key again.
     OwnersBuildsOnly,
+    /// A cache's answer makes no origin sure.
+    NoCacheMakesSure,
+    /// A handover believes nothing that only an origin holds.
+    HandoverOverrules,
+    /// A withdrawal names the build too.
+    BuildIsWithdrawn,
+    /// While the store is down, a command counts only the origins that have kept its withdrawal.
+    OnlyKeepersCount,
     /// An origin's disk and its source do not both lose a change for which it gave a receipt.
     OneCopySurvives,
 }
@@ -77,6 +87,8 @@ struct Origin {
     reading: Option<Option<LedgerNo>>,
     /// Known to the model, and not to the origin.
     receipts: Vec<LedgerNo>,
+    /// So is this: it has answered that it keeps a withdrawal which the store lacks.
+    keeps_one_alone: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -144,6 +156,12 @@ pub(crate) fn explore(scene: Scene, without: Option<Rule>) -> Result<Visited, St
     Ok(Visited { states: seen.len(), after_a_confirmation })
 }
 
+impl Origin {
+    fn new(keeper: KeeperNo) -> Self {
+        Self { keeper, reading: None, receipts: Vec::new(), keeps_one_alone: false }
+    }
+}
+
 impl World {
     fn with_job(&self, index: usize, job: Job) -> Self {
         let mut world = self.clone();
@@ -181,7 +199,7 @@ impl Model {
         World {
             store,
             past: Vec::from_iter(store),
-            origins: vec![Origin { keeper, reading: None, receipts: Vec::new() }; origins],
+            origins: vec![Origin::new(keeper); origins],
             jobs: vec![Job::Waiting; commands.len()],
             starts,
             restores,
@@ -235,9 +253,28 @@ impl Model {
                 let mut ended = World { banned, ..world.with_job(index, Job::Ended) };
                 if command == Command::AddOrigin && self.has(Rule::AdditionFirst) {
                     let keeper = self.rules.start(self.rules.memory_of(None), false);
-                    ended.origins.push(Origin { keeper, reading: None, receipts: Vec::new() });
+                    ended.origins.push(Origin::new(keeper));
                 }
                 self.next.push((Step::IsConfirmed(command), ended));
+            }
+            Job::HasWritten { new, owed, bans } if command == Command::WithdrawAlone => {
+                for at in (0..world.origins.len()).filter(|at| owed >> at & 1 == 1) {
+                    let event = match self.has(Rule::OnlyKeepersCount) {
+                        true => Event::OwnerHands(new),
+                        false => Event::IsHanded(new),
+                    };
+                    let keeper = self.rules.take(world.origins[at].keeper, event);
+                    let keeps = self.rules.has_withdrawn_the_first(keeper);
+                    assert!(
+                        keeps || !self.has(Rule::OnlyKeepersCount),
+                        "the owner's withdrawal is dropped"
+                    );
+                    let after = world
+                        .with_job(index, Job::HasWritten { new, owed: owed & !(1 << at), bans });
+                    let after = after
+                        .with_origin(at, |it| (it.keeper, it.keeps_one_alone) = (keeper, keeps));
+                    self.next.push((Step::HasReceipt(command, at), after));
+                }
             }
             Job::HasWritten { new, owed, bans } => {
                 for at in (0..world.origins.len()).filter(|at| owed >> at & 1 == 1) {
@@ -277,10 +314,12 @@ impl Model {
                 let older = self.scene.commands.iter().position(is_older);
                 bans[0] = older.map_or(0, |index| 2 << index);
             }
-            Command::Withdraw => bans.fill(1 << FIRST),
-            Command::Revoke | Command::HandOver => bans.fill(1 << FORGED),
+            Command::Withdraw | Command::WithdrawAlone | Command::WithdrawTheId => {
+                bans.fill(1 << FIRST)
+            }
+            Command::Revoke | Command::HandOver | Command::HandOverAll => bans.fill(1 << FORGED),
             Command::AddOrigin | Command::Repair | Command::RevokeCommonKey => {}
-            Command::Reissue | Command::ReissueAll => {}
+            Command::Reissue | Command::ReissueAll | Command::Prune | Command::Move => {}
         }
         bans
     }
@@ -288,6 +327,8 @@ impl Model {
     fn write_steps(&mut self, world: &World, index: usize, base: Option<LedgerNo>, bans: Banned) {
         let command = match self.scene.commands[index] {
             Command::Reissue if !self.has(Rule::OwnersBuildsOnly) => Command::ReissueAll,
+            Command::HandOver if !self.has(Rule::HandoverOverrules) => Command::HandOverAll,
+            Command::Withdraw if !self.has(Rule::BuildIsWithdrawn) => Command::WithdrawTheId,
             command => command,
         };
         for reached in 0..1_u8 << world.origins.len() {
@@ -298,14 +339,21 @@ impl Model {
             let mut after = world.with_job(index, Job::Ended);
             if let Some(new) = ledger {
                 // A handover ends no release that the studio's own copy keeps.
-                let is_kept =
-                    command == Command::HandOver && self.rules.keeps_the_forged_release(new);
+                let is_kept = matches!(command, Command::HandOver | Command::HandOverAll)
+                    && base.is_some_and(|it| self.rules.keeps_the_forged_release(it));
                 let bans = if is_kept { Banned::default() } else { bans };
                 let is_adding = usize::from(command == Command::AddOrigin);
                 let owed = (1 << (self.rules.listed_origins(new) - is_adding)) - 1;
                 after.jobs[index] = Job::HasWritten { new, owed, bans };
                 insert(&mut after.past, new);
-                after.store = if self.scene.is_by_hand { world.store } else { ledger };
+                let is_stored = !self.scene.is_by_hand && command != Command::WithdrawAlone;
+                after.store = if is_stored { ledger } else { world.store };
+                after.has_gone_back |= command == Command::WithdrawAlone;
+                for (at, origin) in after.origins.iter_mut().enumerate() {
+                    if self.scene.has_a_cache && is_stored && reached >> at & 1 == 1 {
+                        origin.keeper = self.rules.take(origin.keeper, Event::OwnerAttests(new));
+                    }
+                }
             }
             self.next.push((Step::Writes { command, heard: reached, ledger }, after));
         }
@@ -314,13 +362,16 @@ impl Model {
     fn origin_steps(&mut self, world: &World, at: usize) {
         let Origin { keeper, reading, .. } = world.origins[at];
         let handed = world.past.iter().map(|it| (Event::IsHanded(*it), reading));
-        for (event, reading) in handed.chain(reading.map(|it| (Event::SourceGives(it), None))) {
+        let is_doubted = self.scene.has_a_cache && self.has(Rule::NoCacheMakesSure);
+        let gives = if is_doubted { Event::CacheGives } else { Event::SourceGives };
+        for (event, reading) in handed.chain(reading.map(|it| (gives(it), None))) {
             let keeper = self.rules.take(keeper, event);
             let after = world.with_origin(at, |it| (it.keeper, it.reading) = (keeper, reading));
             self.next.push((Step::Origin(at, event), after));
         }
-        if reading.is_none() {
-            let after = world.with_origin(at, |it| it.reading = Some(world.store));
+        let cached = world.past.iter().copied().map(Some).filter(|_| self.scene.has_a_cache);
+        for answer in cached.chain([world.store]).filter(|_| reading.is_none()) {
+            let after = world.with_origin(at, |it| it.reading = Some(answer));
             self.next.push((Step::OriginAsks(at), after));
         }
         let Some(starts) = world.starts.checked_sub(1) else { return };
@@ -361,15 +412,21 @@ impl Model {
     fn is_assumed(&self, world: &World) -> bool {
         let survives = |origin: &Origin| {
             let held = self.rules.held_by(origin.keeper);
-            origin
-                .receipts
-                .iter()
-                .all(|it| self.follows(held, *it) || self.follows(world.store, *it))
+            (!origin.keeps_one_alone || self.rules.has_withdrawn_the_first(origin.keeper))
+                && origin
+                    .receipts
+                    .iter()
+                    .all(|it| self.follows(held, *it) || self.follows(world.store, *it))
         };
         !self.has(Rule::OneCopySurvives) || world.origins.iter().all(survives)
     }
 
     fn wrong(&mut self, world: &World) -> Option<String> {
+        for (number, &command) in (1..).zip(self.scene.commands) {
+            if world.store.is_some_and(|it| self.rules.has_lost_keys(it, command, number)) {
+                return Some(format!("a merge has lost what {command:?} did to the keys"));
+            }
+        }
         for (at, &Origin { keeper, .. }) in world.origins.iter().enumerate() {
             let held = self.rules.held_by(keeper);
             let listed = held.map_or(self.scene.origins, |it| self.rules.listed_origins(it));
@@ -415,7 +472,7 @@ impl Model {
             let is_wrong = standing >> live & world.banned[channel] >> build_of(live) & 1 == 1;
             is_wrong.then(|| format!("release {live} on {}", CHANNELS[channel]))
         });
-        let bare = self.rules.builds_of(standing, ledger) & world.banned[CHANNELS.len()];
+        let bare = self.rules.builds_of(standing, &world.past) & world.banned[CHANNELS.len()];
         on_a_channel.or((bare != 0).then(|| format!("the manifest of {}", bare.trailing_zeros())))
     }
 }

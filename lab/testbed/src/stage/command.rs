@@ -95,6 +95,12 @@ impl Stage<'_> {
             Role::Origin => {
                 command.arg("origin").args(served);
                 command.arg("--key").arg(self.origin_key(peer));
+                // No launch has an operator who would vouch for an origin after each start.
+                if self.plan.channel {
+                    command.arg("--config").arg(self.folder.root().join("patchswarm.toml"));
+                } else if !self.plan.has_installs() {
+                    command.arg("--trust-disk");
+                }
                 let servers = crate::time_servers::addresses(self.plan, peer);
                 command.args(servers.map(|address| format!("--time-server=ntp://{address}")));
             }

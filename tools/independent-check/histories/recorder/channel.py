@@ -107,9 +107,17 @@ class Follower(Peer):
     async def send_ticket(self, release: str) -> None:
         self.order(command="set_ticket", ticket=await self.get_ticket(self.launch.patch.manifests[release]))
 
+    async def vouch(self) -> None:
+        """The origins read the ledger only on the web, so the studio attests to each that starts."""
+        patch = self.launch.patch
+        while self.alive and (await self.launch.command("vouch", patch.manifest, "--publisher-key", patch.keys / "publisher.key"))[0] == 7:
+            await asyncio.sleep(1)
+
     def react(self, name: str, event: dict[str, Any]) -> None:
         if name == "needs_ticket":
             self.launch.spawn(self.send_ticket(event["release"]))
+        elif name == "started" and self.role == "origin":
+            self.launch.spawn(self.vouch())
         elif name == "saved" and self.is_update:
             self.manifest = self.launch.patch.www / event["version"] / "release.manifest"
         if name != "saved" or not self.is_source:
