@@ -23,6 +23,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 
 ## Safety
 
+- [Rules that only move forward](rules-that-only-move-forward.md)
 - [Masked tags in signed pages](mac-and-tag-pages.md)
 - [Slack for expulsions](slack-for-expulsions.md)
 - [A proof is one column](proofs-of-one-column.md)

@@ -50,18 +50,11 @@ services:
 
   origin-0:
     image: patchswarm
-    command: &serve [serve, --config, /game/patchswarm.toml, --key, /game/origin.key, --state, /data,
+    command: &serve [serve, --config, /game/patchswarm.toml, --key, /own/origin.key, --keys, /game, --state, /data,
                      --tls-cert, /game/fullchain.pem, --tls-key, /game/privkey.pem]
     environment: *server
-    volumes:
-      - ./origin-0:/data
-      - ./studio/keys/origin-0.key:/game/origin.key:ro
-      - &settings ./studio/patchswarm.toml:/game/patchswarm.toml:ro
-      - &admission ./studio/keys/admission.key:/game/admission.key:ro
-      - &operator ./studio/keys/operator.token:/game/operator.token:ro
-      - &join ./studio/keys/join.token:/game/join.token:ro
-      - &certificate ./studio/fullchain.pem:/game/fullchain.pem:ro
-      - &private ./studio/privkey.pem:/game/privkey.pem:ro
+    # What is replaced while a server runs lies in a mounted folder. A mounted file would never show a renamed successor.
+    volumes: ["./origin-0:/data", "./studio/keys/origin-0.key:/own/origin.key:ro", "./for-origins:/game:ro"]
     ports: ["127.0.0.1:7480:7480"]
     depends_on: [cdn]
     restart: on-failure
@@ -70,8 +63,7 @@ services:
     image: patchswarm
     command: *serve
     environment: *server
-    volumes: ["./origin-1:/data", "./studio/keys/origin-1.key:/game/origin.key:ro",
-              *settings, *admission, *operator, *join, *certificate, *private]
+    volumes: ["./origin-1:/data", "./studio/keys/origin-1.key:/own/origin.key:ro", "./for-origins:/game:ro"]
     depends_on: [cdn]
     restart: on-failure
 
@@ -82,7 +74,7 @@ services:
     command: [serve, --join, "https://origin-0:7443", --token-file, /game/join.token, --state, /home/nonroot]
     environment:
       SSL_CERT_FILE: /game/fullchain.pem
-    volumes: [/home/nonroot, *join, *certificate]
+    volumes: [/home/nonroot, "./for-seeders:/game:ro"]
     deploy: { replicas: 3 }
     restart: on-failure
 

@@ -105,3 +105,9 @@ def play() -> None:
         return (launch["seeders"]["listed"], launch["players"]["finished"], launch["verdict"]) == (3, 1, "fine")
 
     until(is_well, "a fine launch with three seeders", pause_s=3)
+
+    # An operator replaces the token by a rename.
+    Path("new.token").write_text(noise(32).hex())
+    Path("new.token").rename("for-origins/join.token")
+    assert project
+    project.start("seeder").end(4)

@@ -7,15 +7,17 @@ import bans
 import compose
 import first_day
 import fleet
+import history
 import hosted_month
 import launchers
 import outage
+import service_faults
 import tutorial
 import waits
 from processes import workplace
 from world import World
 
-ALONE = {"compose": compose.play, "tutorial": tutorial.play}
+ALONE = {"compose": compose.play, "tutorial": tutorial.play, "history": history.play} | service_faults.SCENES
 IN_A_WORLD = {"first_day": first_day.play, "month": hosted_month.play, "bans": bans.play, "waits": waits.play, "fleet": fleet.play}
 IN_A_WORLD |= {"outage": outage.play} | launchers.SCENES
 

@@ -83,10 +83,13 @@ pub(crate) fn seeders_wanted(launch: &Launch) -> u64 {
         Some(_) => fleet.bytes_per_s as f64,
         None => swarms().map(|it| it.sources.servers as f64).sum(),
     };
-    let shown = fleet.capacity.checked_div(fleet.listed).filter(|&it| it > 0);
+    let shown =
+        fleet.capacity.checked_div(fleet.listed).max(Some(fleet.most_sent)).filter(|&it| it > 0);
     let mut capacity = shown.or(launch.seeder_capacity).unwrap_or(USUAL_CAPACITY);
-    // A seeder with no limit has shown what it can carry only if players wanted much more.
-    if fleet.unlimited > 0 && (lack < sent * (1.0 - LOAD_WANTED) || sent < lack / 100.0) {
+    // A seeder with no limit has shown what it can carry only if players want much more, and the fleet is busy.
+    let is_idle = sent < (capacity as f64 * fleet.listed as f64) / 2.0;
+    if fleet.unlimited > 0 && (is_idle || lack < sent * (1.0 - LOAD_WANTED) || sent < lack / 100.0)
+    {
         capacity = capacity.max(USUAL_CAPACITY);
     }
     (((sent + lack) / (capacity as f64 * LOAD_WANTED)).ceil() as u64).max(1)
@@ -201,6 +204,29 @@ mod tests {
             let (verdict, _) = after(&surveys, None);
             assert_eq!((verdict.players_slow, verdict.seeders_gone), (None, None));
         }
+    }
+
+    #[test]
+    fn idle_seeders_with_no_limit_are_no_reason_to_want_more() {
+        let wanted = |sent_mbit: u32, best_mbit: u32| {
+            let [bytes_per_s, most_sent] = [sent_mbit, best_mbit].map(|it| u64::from(it * MBIT));
+            let fleet = Fleet {
+                listed: 60,
+                unlimited: 60,
+                bytes_per_s,
+                capacity: bytes_per_s,
+                most_sent,
+                ..Fleet::default()
+            };
+            let fleet = [("eu".into(), fleet)].into();
+            after(
+                &[(60, short(10))],
+                Some(ServiceStatus { fleet, least_kbit: 50_000, ..Default::default() }),
+            )
+            .1
+        };
+        // 24 players lack 40 Mbit/s each. Either three seeders send, or all send as much as any has.
+        assert_eq!([wanted(60, 20), wanted(600, 10)], [2, 195]);
     }
 
     #[test]

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use patchswarm_protocol::Role;
-use patchswarm_runtime::Code;
+use patchswarm_runtime::{Code, without_password};
 use serde::Serialize;
 
 use crate::board::Board;
@@ -20,7 +20,7 @@ pub(crate) struct Health {
     pub(crate) healthy: bool,
     failures: Vec<&'static str>,
     warnings: Vec<&'static str>,
-    /// What the warnings about a game's ledger or the port mean, and what to do.
+    /// What the warnings about a game's ledger, the port, the service or a chore mean, and what to do.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     reasons: Vec<String>,
 }
@@ -60,6 +60,12 @@ impl Health {
         for (name, reason) in launch.ledger_troubles() {
             add_troubles(&mut health.warnings, vec![name]);
             health.reasons.push(reason);
+        }
+        let of_the_service = launch.service.iter().flat_map(|it| &it.troubles);
+        let chores = launch.chores.iter().map(|(&name, reason)| (name, reason));
+        for (name, reason) in of_the_service.map(|(it, reason)| (it.name(), reason)).chain(chores) {
+            health.warnings.push(name);
+            health.reasons.push(without_password(reason));
         }
         Self { healthy: health.failures.is_empty(), ..health }
     }

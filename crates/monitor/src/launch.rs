@@ -29,6 +29,8 @@ pub(crate) struct Launch {
     pub(crate) service: Option<ServiceStatus>,
     /// What a seeder could send when any was last listed, in bytes a second.
     pub(crate) seeder_capacity: Option<u64>,
+    /// What a server fails to do on its disk, by the name of its warning.
+    pub(crate) chores: BTreeMap<&'static str, String>,
     /// What the releases that have gone had counted.
     gone: Totals,
 }
@@ -68,6 +70,7 @@ impl Shared {
             main: None,
             service: None,
             seeder_capacity: None,
+            chores: BTreeMap::new(),
             gone,
         })))
     }

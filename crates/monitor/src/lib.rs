@@ -118,6 +118,15 @@ impl Monitor {
         launch.ended.remove(&patch);
     }
 
+    /// Says why a chore on the server's disk fails, or that it no longer does. `name` is its warning's.
+    pub fn note_chore(&self, name: &'static str, trouble: Option<String>) {
+        let chores = &mut self.0.lock().chores;
+        if let (None, Some(text)) = (chores.remove(name), &trouble) {
+            tracing::warn!("{text}");
+        }
+        chores.extend(trouble.map(|it| (name, it)));
+    }
+
     /// The latest that is known of the channel at this place on the command line.
     pub fn note_channel(&self, place: usize, status: ChannelStatus) {
         self.0.lock().follow(place, status);
@@ -175,18 +184,22 @@ impl Monitor {
         }
     }
 
-    /// An origin's proofs against the culprits that are `wanted`, each read and verified anew. It is `None` for one
-    /// that has rotted.
-    pub fn proofs(&self, wanted: impl Fn(&PeerId) -> bool) -> Vec<(PeerId, Option<Proof>)> {
-        let mut files = Vec::new();
+    /// Those of an origin's proofs that are `wanted`, each read and verified anew. It is `None` for one that has rotted.
+    /// A proof is known by its culprit, and by when its file was written.
+    pub fn proofs(
+        &self,
+        wanted: impl Fn(&(PeerId, u64)) -> bool,
+    ) -> Vec<((PeerId, u64), Option<Proof>)> {
+        let mut files = std::collections::BTreeMap::new();
         for board in self.0.lock().boards.values() {
-            let new = board.expulsions.iter().filter(|(culprit, _)| wanted(culprit));
-            files.extend(new.map(|(&id, it)| (id, it.proof.clone(), board.manifest.clone())));
+            let all =
+                board.expulsions.iter().map(|(&culprit, it)| ((culprit, it.at_ms), &it.proof));
+            let new = all.filter(|(id, _)| wanted(id));
+            files.extend(new.map(|(id, path)| (id, (path.clone(), board.manifest.clone()))));
         }
         files
             .into_iter()
-            .filter(|(_, path, _)| path.exists())
-            .map(|(id, path, manifest)| (id, board::read_proof(&path, &manifest)))
+            .map(|(id, (path, manifest))| (id, board::read_proof(&path, &manifest)))
             .collect()
     }
 }

@@ -122,6 +122,7 @@ pub(crate) fn find(launch: &Launch, now: Instant) -> Vec<Problem> {
         };
         found.push((kind, without_password(text)));
     }
+    found.extend(launch.chores.values().map(|text| (Kind::ThisOrigin, text.clone())));
     for (patch, (_, why)) in &launch.ended {
         found.push((Kind::ReleaseEnded, format!("Release {patch:.12} is not served here: {why}.")));
     }

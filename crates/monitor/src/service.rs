@@ -37,6 +37,19 @@ pub enum Trouble {
     Certificate,
 }
 
+impl Trouble {
+    /// Its warning in `/health`.
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Records => "records_down",
+            Self::LoginKeys => "login_keys_failed",
+            Self::Ledger => "service_misfit",
+            Self::List => "seeders_unlisted",
+            Self::Certificate => "certificate_failed",
+        }
+    }
+}
+
 /// Some seeders. Rates are in bytes a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Fleet {
@@ -53,6 +66,9 @@ pub struct Fleet {
     /// How many of the listed ones have no limit.
     #[serde(skip)]
     pub unlimited: u64,
+    /// The most that any one of those has sent.
+    #[serde(skip)]
+    pub most_sent: u64,
 }
 
 /// One release's figures.
@@ -105,6 +121,7 @@ impl std::iter::Sum for Fleet {
             bytes_per_s: sum.bytes_per_s.saturating_add(it.bytes_per_s),
             capacity: sum.capacity.saturating_add(it.capacity),
             unlimited: sum.unlimited + it.unlimited,
+            most_sent: sum.most_sent.max(it.most_sent),
         })
     }
 }

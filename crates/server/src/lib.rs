@@ -8,6 +8,7 @@
 //! | `server` | starts and stops a peer for each listed release |
 //! | `given` | the list, and the files, of a server that is given manifests |
 //! | `follow` | those of a server that follows channels, and fetches and deletes releases |
+//! | `named` | finds all the channels of a game in its ledger |
 //! | `sources`, `readers` | read each game's ledger for its [keeper](patchswarm_runtime::GameKeeper) |
 //! | `import` | takes up the withdrawals that earlier programs have kept |
 
@@ -17,6 +18,7 @@ mod error;
 mod follow;
 mod given;
 mod import;
+mod named;
 mod readers;
 mod server;
 mod sources;
@@ -28,6 +30,7 @@ use patchswarm_runtime::Controls;
 
 pub use crate::config::{Channels, Config, Event, Given, MakeOptions, OriginConfig, Releases};
 pub use crate::error::Error;
+pub use crate::named::NamedGame;
 
 /// Serves until `controls` are stopped, or nothing can be served. `events` is called from several threads.
 pub fn run(
@@ -40,7 +43,10 @@ pub fn run(
     let served = match &config.releases {
         Releases::Given(given) => given::run(config, given, controls, events),
         Releases::Followed { channels, store } => {
-            follow::run(config, channels, store, controls, events)
+            follow::run(config, (channels, None), store, controls, events)
+        }
+        Releases::Named { game, store } => {
+            follow::run(config, (game.channels(), Some(game)), store, controls, events)
         }
     };
     match served {

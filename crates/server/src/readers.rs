@@ -13,7 +13,7 @@ use crate::sources::{Sources, StoreAt};
 pub(crate) const READ_EVERY: Duration = Duration::from_secs(1);
 
 /// A file with a ledger, which is checked again only when it has changed.
-struct LedgerFile {
+pub(crate) struct LedgerFile {
     file: WatchedFile,
     last: Option<(Vec<u8>, Ledger)>,
 }
@@ -64,12 +64,12 @@ pub(crate) fn watch_store(sources: &Sources, store: &StoreAt, controls: &Control
 }
 
 impl LedgerFile {
-    fn new(location: &Path) -> Self {
+    pub(crate) fn new(location: &Path) -> Self {
         Self { file: WatchedFile::new(location), last: None }
     }
 
     /// `None` once the controls are stopped.
-    fn read(&mut self, controls: &Controls) -> Option<SourceRead> {
+    pub(crate) fn read(&mut self, controls: &Controls) -> Option<SourceRead> {
         let found = match self.file.read(controls) {
             Ok(found) => found,
             Err(Error::Stopped) => return None,

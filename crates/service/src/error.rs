@@ -38,6 +38,11 @@ pub enum Error {
     WeakToken(PathBuf),
     #[error("{name} in the records is damaged, or a later patchswarm's: {reason}")]
     DamagedRecord { name: String, reason: String },
+    #[error(
+        "{0} has no `rules`; mount it, or copy that file there from a backup or from `service/` in a server's state, \
+         or begin new records with `patchswarm init`"
+    )]
+    NoRecords(String),
     #[error("other servers keep changing {0} in the records; try again")]
     Contended(String),
     #[error("they do not answer in time")]
@@ -63,6 +68,7 @@ impl Error {
             }
             Self::Certificate { .. } | Self::WeakToken(_) => Code::Credentials,
             Self::DamagedRecord { .. } => Code::Conflict,
+            Self::NoRecords(_) => Code::System,
         }
     }
 }

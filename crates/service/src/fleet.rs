@@ -118,6 +118,7 @@ impl Fleet {
                     bytes_per_s,
                     capacity,
                     unlimited: (!has_limit).into(),
+                    most_sent: if has_limit { 0 } else { capacity },
                     ..none
                 },
             };

@@ -1,34 +1,37 @@
 //! Starts and ends what `serve` runs beside an origin.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use patchswarm_monitor::{Monitor, Trouble};
 use patchswarm_runtime::{Controls, files, peer_key};
-use patchswarm_server::Channels;
-use patchswarm_store::{ServiceSettings, Settings, Store};
+use patchswarm_server::NamedGame;
+use patchswarm_store::{ServiceSettings, Settings};
 use patchswarm_trust::PeerId;
-use tokio::net::{TcpListener, TcpSocket};
+use socket2::{Domain, Socket, Type};
+use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
-use url::Url;
+use url::{Host as UrlHost, Url};
 
 use crate::api::{AT_THE_RECORDS_MAX, Api};
+use crate::bars::Bars;
 use crate::duties::{self, Sharing};
-use crate::game::Game;
 use crate::http::{self, Certificate, Tls};
 use crate::login::Login;
+use crate::note::{self, Note};
 use crate::records::Records;
-use crate::service::{Secrets, Service};
+use crate::roll::Roll;
+use crate::service::{Secrets, Service, State};
 use crate::{Error, lock, repeat};
 
 /// The most threads for handshakes and signatures. The origin beside them has deadlines.
 const THREADS_MAX: usize = 4;
 
 /// The callers that may wait to be accepted.
-const BACKLOG: u32 = 4096;
+const BACKLOG: i32 = 4096;
 
 /// How often a renewed certificate is looked for, and quiet callers are forgotten.
 const TIDY_EVERY: Duration = Duration::from_secs(5);
@@ -38,15 +41,19 @@ const FAREWELL_MAX: Duration = Duration::from_secs(2);
 
 /// How to run the service.
 pub(crate) struct Config {
-    /// The game's. With no `[service]` in them, the host only finds the channels.
+    /// The game's. With no `[service]` in them, nothing runs.
     pub(crate) settings: Settings,
     /// The folder with `admission.key`, `operator.token` and `join.token`.
     pub(crate) keys: PathBuf,
     /// The key of the origin beside it, if there is one.
     pub(crate) origin: Option<PeerId>,
-    /// A folder for notes. None of them is needed.
+    /// Whether that origin has time servers.
+    pub(crate) checks_clock: bool,
+    /// Whoever runs the host has its ledger kept.
+    pub(crate) game: NamedGame,
+    /// A folder for notes.
     pub(crate) folder: PathBuf,
-    /// By default, every IPv4 address at the port in the service's URLs.
+    /// By default, every address at the port in the service's URLs.
     pub(crate) listen: Option<SocketAddr>,
     /// With none, it may listen only on loopback.
     pub(crate) certificate: Option<Certificate>,
@@ -58,7 +65,6 @@ pub(crate) struct Config {
 
 /// The running service. Dropping it stops the controls.
 pub(crate) struct Host {
-    game: Arc<Game>,
     controls: Controls,
     running: Option<Running>,
 }
@@ -79,16 +85,10 @@ impl Host {
             return Err(Error::NoService(config.settings.path.clone()));
         }
         files::create_folder(&config.folder)?;
-        let game = Game::watch(&config.settings, &config.folder, &config.controls)?;
-        let mut host = Self { game, controls: config.controls.clone(), running: None };
+        let mut host = Self { controls: config.controls.clone(), running: None };
         let own = config.settings.service.as_ref();
-        host.running = own.map(|own| Running::start(config, own, host.game.clone())).transpose()?;
+        host.running = own.map(|own| Running::start(config, own)).transpose()?;
         Ok(host)
-    }
-
-    /// Every channel of the game, for the origin to follow. Later ones are added.
-    pub(crate) fn channels(&self) -> Channels {
-        self.game.channels.clone()
     }
 
     /// Where the service listens, if there is one.
@@ -103,29 +103,26 @@ impl Drop for Host {
         let Some(Running { runtime, service, sharing, .. }) = self.running.take() else { return };
         runtime.shutdown_background();
         let (done, ended) = mpsc::channel();
-        thread::Builder::new().spawn(move || done.send(lock(&sharing).share(&service))).ok();
+        let farewell = move || {
+            service.note_the_roll();
+            note::save_all(&service.notes(), &service.monitor);
+            done.send(lock(&sharing).share(&service))
+        };
+        thread::Builder::new().spawn(farewell).ok();
         ended.recv_timeout(FAREWELL_MAX).ok();
     }
 }
 
 impl Running {
-    fn start(config: &Config, own: &ServiceSettings, game: Arc<Game>) -> Result<Self, Error> {
-        let Config { settings, folder, controls, .. } = config;
-        let address = config.address(own)?;
-        let tls = config.certificate.clone().map(Tls::load).transpose()?.map(Arc::new);
-        let store = Store::at(&own.records.under(settings.folder()), &settings.s3)?;
-        let service = Arc::new(Service {
-            settings: settings.clone(),
-            own: own.clone(),
-            id: config.origin.map_or_else(|| peer_key(folder), Ok)?,
-            secrets: Secrets::read(&config.keys)?,
-            game,
-            records: Records::new(store, folder.join("salt")),
-            login: settings.login.clone().map(|it| Login::new(it, settings.folder())),
-            monitor: config.monitor.clone(),
-            controls: controls.clone(),
-            state: Mutex::default(),
-        });
+    fn start(config: &Config, own: &ServiceSettings) -> Result<Self, Error> {
+        let (controls, address) = (&config.controls, config.address(own)?);
+        let tls = config
+            .certificate
+            .clone()
+            .map(|it| Tls::load(it, &own.urls))
+            .transpose()?
+            .map(Arc::new);
+        let service = Arc::new(config.service(own)?);
         let threads =
             thread::available_parallelism().map_or(1, |it| it.get().div_ceil(2).min(THREADS_MAX));
         let mut runtime = Builder::new_multi_thread();
@@ -144,11 +141,8 @@ impl Running {
         let noting = service.clone();
         repeat("tidy", controls, move || {
             api.tidy();
-            let failure = tls.as_ref().and_then(|it| it.reload().err());
-            noting.note(
-                Trouble::Certificate,
-                failure.map(|it| format!("The earlier certificate stays in use: {it}.")),
-            );
+            let failure = tls.as_ref().and_then(|it| it.reload(noting.now_ms()).err());
+            noting.note((Trouble::Certificate, "tidy"), failure);
             TIDY_EVERY
         })?;
         Ok(Self { address, runtime, service, sharing })
@@ -156,6 +150,37 @@ impl Running {
 }
 
 impl Config {
+    fn service(&self, own: &ServiceSettings) -> Result<Service, Error> {
+        let Self { settings, folder, controls, .. } = self;
+        let (records, roll_note) =
+            (own.records.under(settings.folder()), Note::new(folder.join("roll")));
+        let roll = roll_note
+            .read()
+            .inspect_err(|error| tracing::warn!(%error, "players may be counted twice"));
+        let roll = Roll::from_bytes(&roll.ok().flatten().unwrap_or_default());
+        let began_at = Instant::now();
+        Ok(Service {
+            settings: settings.clone(),
+            own: own.clone(),
+            id: self.origin.map_or_else(|| peer_key(folder), Ok)?,
+            secrets: Secrets::read(&self.keys)?,
+            game: self.game.clone(),
+            bars: Bars::recall(folder, controls),
+            roll_note,
+            records: Records::new(
+                records,
+                settings.s3.clone(),
+                folder.join(ServiceSettings::RULES),
+            )?,
+            login: settings.login.clone().map(|it| Login::new(it, settings.folder())),
+            monitor: self.monitor.clone(),
+            controls: controls.clone(),
+            state: Mutex::new(State::with(roll)),
+            began_at,
+            clock_checked_at: if self.checks_clock { OnceLock::new() } else { began_at.into() },
+        })
+    }
+
     fn address(&self, own: &ServiceSettings) -> Result<SocketAddr, Error> {
         let urls = Vec::from_iter(own.urls.iter().filter_map(|it| Url::parse(it).ok()));
         let usual = || {
@@ -163,8 +188,15 @@ impl Config {
             let port = port.filter(|_| urls.iter().all(|it| it.port_or_known_default() == port));
             // The settings allow plain HTTP only on this machine.
             let is_plain = urls.iter().all(|it| it.scheme() == "http");
-            let ip = if is_plain { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
-            port.map(|port| SocketAddr::new(IpAddr::V4(ip), port)).ok_or(Error::WhichPort)
+            let ip: IpAddr = match urls.first().and_then(Url::host) {
+                Some(UrlHost::Ipv6(_)) if is_plain => Ipv6Addr::LOCALHOST.into(),
+                _ if is_plain => Ipv4Addr::LOCALHOST.into(),
+                _ if Socket::new(Domain::IPV6, Type::STREAM, None).is_ok() => {
+                    Ipv6Addr::UNSPECIFIED.into()
+                }
+                _ => Ipv4Addr::UNSPECIFIED.into(),
+            };
+            port.map(|port| SocketAddr::new(ip, port)).ok_or(Error::WhichPort)
         };
         let address = self.listen.map_or_else(usual, Ok)?;
         (self.certificate.is_some() || address.ip().is_loopback())
@@ -174,10 +206,15 @@ impl Config {
 }
 
 fn listen(address: SocketAddr) -> std::io::Result<(TcpListener, SocketAddr)> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
     // On Windows the option would let another program take the port.
-    socket.set_reuseaddr(cfg!(unix))?;
-    socket.bind(address)?;
-    let listener = socket.listen(BACKLOG)?;
+    socket.set_reuse_address(cfg!(unix))?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    let listener = TcpListener::from_std(socket.into())?;
     listener.local_addr().map(|address| (listener, address))
 }

@@ -9,16 +9,16 @@ use std::time::{Duration, Instant};
 
 use patchswarm_mirror::LazyClient;
 use patchswarm_monitor::Monitor;
-use patchswarm_runtime::files::{self, Readers};
+use patchswarm_runtime::files;
 use patchswarm_runtime::service::{Asker, Request, ServiceError, read_token};
-use patchswarm_runtime::{
-    self as runtime, Controls, WatchedFile, peer_identity, seeder_list_location,
-};
+use patchswarm_runtime::{self as runtime, Controls, peer_identity};
 use patchswarm_server::Channels;
-use patchswarm_trust::{Identity, PatchId, PeerId, SeederList, Ticket};
+use patchswarm_trust::{Digest, Identity, PatchId, PeerId, SeederList, Ticket};
 use tokio::runtime::{Builder, Runtime};
 
+use crate::bars::{Bars, ListReader};
 use crate::messages::{Heartbeat, Pass, Terms, Welcome};
+use crate::note::{self, Note};
 use crate::{Error, TICK, fleet, lock, repeat};
 
 /// The pause between two tries at a service that does not answer.
@@ -27,14 +27,17 @@ const RETRY_EVERY: Duration = Duration::from_secs(2);
 /// Whatever the service asks for, heartbeats are this far apart.
 const BEATS: std::ops::RangeInclusive<u64> = 1000..=600_000;
 
-/// A whole fleet looks at the list so many times a second, at most.
+/// While no ban comes, a whole fleet looks at the list so many times a second, at most.
 const LIST_READS_PER_S: u32 = 50;
+
+/// The releases in one heartbeat: twice what a server carries.
+const TOTALS_MAX: usize = 128;
 
 /// How long the end waits for the service to hear of it.
 const FAREWELL_MAX: Duration = Duration::from_secs(2);
 
-/// The file of the seeder's [`Terms`].
-const NOTE: &str = "enrolment";
+/// How soon a note is saved, or the list is looked at for a new ban.
+const GLANCE: Duration = Duration::from_millis(200);
 
 /// How a seeder joins.
 #[derive(Clone)]
@@ -69,6 +72,11 @@ struct Shared {
     join: Join,
     channels: Channels,
     terms: Mutex<Option<Terms>>,
+    /// Holds those.
+    note: Note,
+    bars: Bars,
+    /// The digest of the bans that the service has last named, and of those that this seeder had then.
+    bans: Mutex<Option<(Digest, Digest)>>,
     refusal: Mutex<Option<Error>>,
 }
 
@@ -77,8 +85,12 @@ struct Beater {
     identity: Identity,
     runtime: Runtime,
     client: LazyClient,
-    /// What each release had sent at the last heartbeat that was answered, and when that was.
-    told: (BTreeMap<PatchId, u64>, Instant),
+    /// See [`Heartbeat::run`].
+    run: u64,
+    /// What the monitor had counted at the last look, and when that was. It starts again with each release's peer.
+    counted: (BTreeMap<PatchId, u64>, Instant),
+    /// See [`Heartbeat::sent_bytes`].
+    totals: BTreeMap<PatchId, u64>,
     best_bytes_per_s: u64,
     /// What the log has last said to be wrong.
     trouble: Option<String>,
@@ -90,22 +102,27 @@ impl Enrolment {
         files::create_folder(&join.folder)?;
         let identity = peer_identity(&join.state)?;
         let runtime = Builder::new_current_thread().enable_all().build().map_err(Error::system)?;
-        let (controls, (channels, terms, refusal)) = (join.controls.clone(), Default::default());
-        let shared = Arc::new(Shared { join, channels, terms, refusal });
-        let noted = files::read_small(&shared.join.folder.join(NOTE)).ok();
+        let (controls, (terms, bans, refusal)) = (join.controls.clone(), Default::default());
+        let (note, bars) =
+            (Note::new(join.folder.join("enrolment")), Bars::recall(&join.folder, &controls));
+        let channels = Channels::live_first();
+        let shared = Arc::new(Shared { join, channels, terms, note, bars, bans, refusal });
+        // The service gives the terms again.
+        let noted = shared.note.read().ok().flatten();
         let noted =
             noted.and_then(|it| serde_json::from_slice::<(PeerId, String, Terms)>(&it).ok());
         match noted.filter(|(peer, url, _)| *peer == identity.id() && *url == shared.join.url) {
             Some((.., terms)) => shared.take_up(terms)?,
             None => _ = read_token(&shared.join.token_file)?,
         }
-        let (client, told) = (LazyClient::default(), (BTreeMap::new(), Instant::now()));
         let beater = Beater {
             shared: shared.clone(),
             identity,
             runtime,
-            client,
-            told,
+            client: LazyClient::default(),
+            run: rand::random(),
+            counted: (BTreeMap::new(), Instant::now()),
+            totals: BTreeMap::new(),
             best_bytes_per_s: 0,
             trouble: None,
         };
@@ -120,8 +137,10 @@ impl Enrolment {
             }
             thread::sleep(TICK / 4);
         }
-        let (shared, mut file) = (enrolment.shared.clone(), None);
-        repeat("list", &controls, move || shared.read_the_list(&mut file))?;
+        let (shared, mut reading) = (enrolment.shared.clone(), Default::default());
+        repeat("list", &controls, move || shared.read_the_list(&mut reading))?;
+        let shared = enrolment.shared.clone();
+        repeat("notes", &controls, move || shared.save_notes())?;
         Ok(enrolment)
     }
 
@@ -143,6 +162,7 @@ impl Enrolment {
     /// Takes the seeder off the list. Fails if it was the service that stopped it.
     pub(crate) fn finish(self) -> Result<(), Error> {
         self.shared.join.controls.stop();
+        self.shared.save_notes();
         if let Some(refusal) = lock(&self.shared.refusal).take() {
             return Err(refusal);
         }
@@ -175,21 +195,36 @@ impl Shared {
         servers
     }
 
-    /// The peers check whose list it is.
-    fn read_the_list(&self, file: &mut Option<WatchedFile>) -> Duration {
+    fn hear_of_bans(&self, Welcome { bans, list, .. }: &Welcome) {
+        let list = list.as_ref().and_then(|it| SeederList::from_bytes(&hex::decode(it).ok()?).ok());
+        list.into_iter().for_each(|it| self.bars.take(Arc::new(it)));
+        *lock(&self.bans) = Some((*bans, self.bars.digest()));
+    }
+
+    /// Whether the service has named other bans than ours, and no list has changed ours since.
+    fn lacks_bans(&self) -> bool {
+        lock(&self.bans).is_some_and(|(theirs, ours)| theirs != ours && ours == self.bars.digest())
+    }
+
+    /// The list lies beside the first channel of the latest terms, since the game may have moved to another CDN.
+    fn read_the_list(&self, (reader, read_at): &mut (ListReader, Option<Instant>)) -> Duration {
         let controls = &self.join.controls;
-        if file.is_none() {
-            *file =
-                self.channels.all().first().map(|it| WatchedFile::new(&seeder_list_location(it)));
+        let count = controls.seeders().filter(|_| !self.lacks_bans()).map_or(0, |it| it.count());
+        let pause = fleet::beat(0).max(Duration::from_secs(1) * count as u32 / LIST_READS_PER_S);
+        let channel = lock(&self.terms).as_ref().and_then(|it| it.channels.first().cloned());
+        if let Some(channel) = channel.filter(|_| read_at.is_none_or(|it| it.elapsed() >= pause)) {
+            if let Some(list) = reader.read(channel.as_ref(), controls) {
+                let latest = lock(&self.bans).map(|it| it.0);
+                self.bars.offer(list, latest);
+            }
+            *read_at = Some(Instant::now());
         }
-        let read = file
-            .as_mut()
-            .and_then(|it| SeederList::from_bytes(&it.read(controls).ok()?.bytes).ok());
-        if let Some(list) = read.filter(|it| controls.seeders().as_deref() != Some(it)) {
-            controls.set_seeders(Arc::new(list));
-        }
-        let count = controls.seeders().map_or(0, |it| it.count());
-        fleet::beat(0).max(Duration::from_secs(1) * count as u32 / LIST_READS_PER_S)
+        GLANCE
+    }
+
+    fn save_notes(&self) -> Duration {
+        note::save_all(&[&self.note, &self.bars.note], &self.join.monitor);
+        GLANCE
     }
 }
 
@@ -232,14 +267,8 @@ impl Beater {
     }
 
     fn send(&mut self, is_leaving: bool) -> Result<Welcome, Error> {
-        let (join, load) = (&self.shared.join, self.shared.join.monitor.load());
-        let since = |(patch, sent): (&PatchId, &u64)| {
-            (*patch, sent.saturating_sub(*self.told.0.get(patch).unwrap_or(&0)))
-        };
-        let sent_bytes = BTreeMap::from_iter(load.sent_bytes.iter().map(since));
-        let (began_at, seconds) = (Instant::now(), self.told.1.elapsed().as_secs_f64().max(1.0));
-        let bytes_per_s = (sent_bytes.values().sum::<u64>() as f64 / seconds) as u64;
-        self.best_bytes_per_s = self.best_bytes_per_s.max(bytes_per_s);
+        let load = self.shared.join.monitor.load();
+        let (bytes_per_s, join) = (self.count(load.sent_bytes), &self.shared.join);
         let (held, token) =
             (lock(&self.shared.terms).clone(), || read_token(&join.token_file).map(Pass::Token));
         let mut beat = Heartbeat {
@@ -252,7 +281,9 @@ impl Beater {
             bytes_per_s,
             capacity: join.up_limit.map_or(self.best_bytes_per_s, |bits| bits / 8),
             has_limit: join.up_limit.is_some(),
-            sent_bytes,
+            run: self.run,
+            sent_bytes: self.totals.clone(),
+            wants_list: self.shared.lacks_bans(),
         };
         let mut welcome = self.post(&beat);
         if matches!(&welcome, Err(ServiceError::Refused(it)) if it.error == "ticket_refused") {
@@ -260,17 +291,36 @@ impl Beater {
             welcome = self.post(&beat);
         }
         let welcome = welcome.map_err(runtime::Error::from)?;
-        self.told = (load.sent_bytes, began_at);
         if held.as_ref() != Some(&welcome.terms) {
+            let note = serde_json::to_vec(&(beat.peer, &join.url, &welcome.terms));
             self.shared.take_up(welcome.terms.clone())?;
-            let note = serde_json::to_vec(&(beat.peer, &join.url, &welcome.terms))
-                .expect("it is plain data");
-            let noted = files::write_durably(join.folder.join(NOTE), &note, Readers::OwnerOnly);
-            noted
-                .inspect_err(|error| tracing::warn!(%error, "the next start will need the service"))
-                .ok();
+            self.shared.note.set(note.expect("it is plain data"));
         }
+        self.shared.hear_of_bans(&welcome);
         Ok(welcome)
+    }
+
+    /// Adds what has been sent since the last look, and returns its rate.
+    fn count(&mut self, now: BTreeMap<PatchId, u64>) -> u64 {
+        let (before, since) = std::mem::replace(&mut self.counted, (now, Instant::now()));
+        let mut all = 0;
+        for (patch, &sent) in &self.counted.0 {
+            let more = sent.checked_sub(*before.get(patch).unwrap_or(&0)).unwrap_or(sent);
+            *self.totals.entry(*patch).or_default() += more;
+            all += more;
+        }
+        // A heartbeat has room for so many. The service has long had the last word on one that is no longer served.
+        while self.totals.len() > TOTALS_MAX
+            && let Some(&gone) = self
+                .totals
+                .keys()
+                .find(|it| !self.counted.0.contains_key(it) && !before.contains_key(it))
+        {
+            self.totals.remove(&gone);
+        }
+        let bytes_per_s = (all as f64 / since.elapsed().as_secs_f64().max(1.0)) as u64;
+        self.best_bytes_per_s = self.best_bytes_per_s.max(bytes_per_s);
+        bytes_per_s
     }
 
     fn post(&self, body: &Heartbeat) -> Result<Welcome, ServiceError> {

@@ -6,32 +6,35 @@
 //! | module | its job |
 //! | --- | --- |
 //! | `serving` | runs all this beside an origin or a seeder |
-//! | `game` | reads the ledger, for the channels to follow |
 //! | `host` | starts and ends the service |
 //! | `http` | connections, TLS and their limits |
 //! | `api` | the answer to each request |
 //! | `login` | checks login tokens |
 //! | `records` | the private store: bans, each account's machines, and what the servers tell each other |
 //! | `fleet`, `list` | the enrolled seeders, and their signed list in the game's store |
-//! | `tally` | counts players, waits and bytes |
+//! | `bars` | the list by which a server's own peers turn accounts away |
+//! | `note` | a file in a server's own folder |
+//! | `tally`, `roll` | counts players, waits and bytes |
 //! | `duties` | what the service does by itself, every second or two |
 //! | `join` | a seeder's side |
 //! | `operator` | an operator's side |
 
 mod api;
+mod bars;
 mod duties;
 mod error;
 mod fleet;
-mod game;
 mod host;
 mod http;
 mod join;
 mod list;
 mod login;
 mod messages;
+mod note;
 mod operator;
 mod records;
 mod refusal;
+mod roll;
 mod service;
 mod serving;
 mod tally;

@@ -66,38 +66,31 @@ impl Lists {
         Ok(self.seen.get(channel).and_then(|it| it.1.clone()))
     }
 
-    /// Writes it unless it is there. A list that the studio has signed by hand stays, and an empty one is not begun.
+    /// Puts it beside a channel whose list has just been [read](Self::read), unless it is there. A list that the studio has
+    /// signed by hand stays, and an empty one is not begun.
     pub(crate) fn publish(
-        &mut self,
-        settings: &Settings,
+        &self,
+        channel: &str,
         ledger: &Ledger,
         list: &SeederList,
     ) -> Result<(), String> {
-        let is_empty = list.count() == 0 && !list.bars_any();
-        for (channel, _) in ledger.channels() {
-            let is_by_hand = |it: &SeederList| {
-                it.signer() != list.signer() && !ledger.keys().revoked.contains(&it.signer())
-            };
-            match self.read(settings, channel)? {
-                Some(found) if *found == *list || (is_empty && is_by_hand(&found)) => {}
-                None if is_empty => {}
-                Some(found) if is_by_hand(&found) => {
-                    return Err(format!(
-                        "{} was signed by hand; delete it from the store",
-                        file_of(channel)
-                    ));
-                }
-                // If another server has been quicker, the next round compares the two.
-                _ => {
-                    let (store, known) =
-                        (self.store.as_ref().expect("it has been read"), self.seen.get(channel));
-                    store
-                        .swap(&file_of(channel), known.map(|it| &it.0), list.to_bytes())
-                        .map_err(|it| it.to_string())?;
-                }
+        let (is_empty, seen) = (list.count() == 0 && !list.bars_any(), self.seen.get(channel));
+        let is_by_hand = |it: &SeederList| {
+            it.signer() != list.signer() && !ledger.keys().revoked.contains(&it.signer())
+        };
+        match seen.and_then(|it| it.1.as_deref()) {
+            Some(found) if found == list || (is_empty && is_by_hand(found)) => Ok(()),
+            None if is_empty => Ok(()),
+            Some(found) if is_by_hand(found) => {
+                Err(format!("{} was signed by hand; delete it from the store", file_of(channel)))
+            }
+            // If another server has been quicker, the next round compares the two.
+            _ => {
+                let store = self.store.as_ref().expect("it has been read");
+                let swapped = store.swap(&file_of(channel), seen.map(|it| &it.0), list.to_bytes());
+                swapped.map(drop).map_err(|it| it.to_string())
             }
         }
-        Ok(())
     }
 }
 

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use patchswarm_trust::{PatchId, PeerId, SeederList};
+use patchswarm_trust::{Digest, PatchId, PeerId, SeederList};
 use serde::{Deserialize, Serialize};
+
+use crate::records::Order;
 
 /// `POST /v1/seeders`, which the seeder signs. The first enrols it, and each keeps it on the list.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,8 +23,14 @@ pub(crate) struct Heartbeat {
     /// Its limit, or else the most that it has sent, in bytes a second.
     pub(crate) capacity: u64,
     pub(crate) has_limit: bool,
-    /// Since the last heartbeat that was answered.
+    /// Drawn at each start.
+    #[serde(default)]
+    pub(crate) run: u64,
+    /// In all of that run, so that a heartbeat may be heard twice.
     pub(crate) sent_bytes: BTreeMap<PatchId, u64>,
+    /// The web has not given it a list with the bans of the last answer.
+    #[serde(default)]
+    pub(crate) wants_list: bool,
 }
 
 /// What lets a seeder in.
@@ -43,6 +51,10 @@ pub(crate) struct Welcome {
     pub(crate) every_ms: u64,
     /// Why it is not listed, though it serves.
     pub(crate) unlisted: Option<String>,
+    /// The digest of the latest list's bans.
+    pub(crate) bans: Digest,
+    /// That list in hexadecimal digits, if the seeder wants it and the server can spare the bytes.
+    pub(crate) list: Option<String>,
 }
 
 /// What a seeder keeps, so that it can start while no service answers.
@@ -54,12 +66,20 @@ pub(crate) struct Terms {
     pub(crate) services: Vec<String>,
 }
 
+/// The answer to `POST /v1/orders`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Numbered {
+    pub(crate) order: Order,
+}
+
 /// `POST /v1/ban` and `POST /v1/unban`.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct OfAccount {
     /// A token's `sub`.
     pub(crate) account: String,
+    /// With none, the server takes the next number.
+    pub(crate) order: Option<Order>,
 }
 
 /// `PUT /v1/delivery`.
@@ -69,6 +89,8 @@ pub(crate) struct Delivery {
     /// 0 is none, and `null` goes back to the settings.
     #[serde(deserialize_with = "Option::deserialize")]
     pub(crate) least_mbit: Option<f64>,
+    /// See [`OfAccount::order`].
+    pub(crate) order: Option<Order>,
 }
 
 /// Checks a region's name. Case makes no difference to it.

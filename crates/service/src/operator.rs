@@ -8,10 +8,12 @@ use patchswarm_runtime::service::{Asker, Request, read_token};
 use patchswarm_store::Settings;
 use patchswarm_trust::PeerId;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::Error;
-use crate::messages::{Delivery, OfAccount};
+use crate::messages::{Delivery, Numbered, OfAccount};
+use crate::records::Order;
 
 /// Outlasts a server's first reading of its records.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -40,7 +42,7 @@ impl Operator {
 
     /// 0 is none, and `None` goes back to the settings.
     pub fn set_least_speed(&self, least_mbit: Option<f64>) -> Result<Value, Error> {
-        self.ask("PUT", "/v1/delivery", &Delivery { least_mbit })
+        self.ask("PUT", "/v1/delivery", &Delivery { least_mbit, order: self.number()? })
     }
 
     /// The enrolled seeders.
@@ -55,20 +57,25 @@ impl Operator {
 
     /// Bans the account with this `sub`.
     pub fn ban(&self, account: &str) -> Result<Value, Error> {
-        self.ask("POST", "/v1/ban", &OfAccount { account: account.into() })
+        self.ask("POST", "/v1/ban", &OfAccount { account: account.into(), order: self.number()? })
     }
 
     /// Lifts its ban, and frees its machines' places.
     pub fn unban(&self, account: &str) -> Result<Value, Error> {
-        self.ask("POST", "/v1/unban", &OfAccount { account: account.into() })
+        self.ask("POST", "/v1/unban", &OfAccount { account: account.into(), order: self.number()? })
     }
 
-    fn ask(
+    /// An order is numbered before it is sent, so a copy that waits at some server cannot land over a later order.
+    fn number(&self) -> Result<Option<Order>, Error> {
+        self.ask("POST", "/v1/orders", &()).map(|Numbered { order }| Some(order))
+    }
+
+    fn ask<T: DeserializeOwned + Send>(
         &self,
         method: &str,
         path: &str,
         body: &(impl Serialize + Sync),
-    ) -> Result<Value, Error> {
+    ) -> Result<T, Error> {
         let (servers, asker) = (&self.servers, Asker::Bearer(&self.token));
         Ok(Request { servers, method, path, asker, body, patience: PATIENCE }
             .send(&Controls::default())?)

@@ -2,26 +2,33 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use patchswarm_monitor::{Monitor, ServiceStatus, Trouble};
 use patchswarm_runtime::service::read_token;
 use patchswarm_runtime::{Controls, files, unix_ms};
+use patchswarm_server::NamedGame;
 use patchswarm_store::{ServiceSettings, Settings, kbit_of};
-use patchswarm_trust::{GameGrant, Identity, Ledger, PeerId, Ticket};
+use patchswarm_trust::{GameGrant, Identity, Ledger, PatchId, PeerId, SeederList, Ticket};
 use serde::{Deserialize, Serialize};
 
-use crate::fleet::Fleet;
-use crate::game::Game;
+use crate::bars::Bars;
+use crate::fleet::{self, Fleet};
 use crate::login::Login;
-use crate::records::{AccountId, Records};
+use crate::note::Note;
+use crate::records::{AccountId, Records, Rules};
 use crate::refusal::Refusal;
-use crate::tally::{Roll, Tally};
+use crate::roll::{Lately, Roll};
+use crate::tally::Tally;
 use crate::{Error, lock};
 
 /// A failure at the records is a trouble for this long, unless a later request succeeds.
 const FAILURE_LIFE: Duration = Duration::from_secs(30);
+
+/// An origin asks its time servers as its first release starts. They have answered after the first of these times. With
+/// no release after the second, the machine's clock has to do.
+const CLOCK_CHECK: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(30));
 
 /// Shorter tokens could be guessed.
 const TOKEN_LEN_MIN: usize = 16;
@@ -32,13 +39,19 @@ pub(crate) struct Service {
     /// Names this server's file in the records.
     pub(crate) id: PeerId,
     pub(crate) secrets: Secrets,
-    pub(crate) game: Arc<Game>,
+    pub(crate) game: NamedGame,
+    pub(crate) bars: Bars,
+    /// Holds [`State::roll`], so that a restart counts nobody twice.
+    pub(crate) roll_note: Note,
     pub(crate) records: Records,
     pub(crate) login: Option<Login>,
     pub(crate) monitor: Monitor,
     /// Those of the origin beside it.
     pub(crate) controls: Controls,
     pub(crate) state: Mutex<State>,
+    pub(crate) began_at: Instant,
+    /// From when [`Self::now_ms`] can be believed, once that is known.
+    pub(crate) clock_checked_at: OnceLock<Instant>,
 }
 
 pub(crate) struct Secrets {
@@ -54,11 +67,19 @@ pub(crate) struct State {
     pub(crate) own: View,
     /// What the others have, together.
     pub(crate) others: View,
+    /// When the last read of all those began.
+    pub(crate) others_read_at: Option<Instant>,
+    /// Whether the last write of its own view has failed.
+    pub(crate) is_unshared: bool,
+    /// The service's list, as it was last found in the game's store.
+    pub(crate) published: Option<Arc<SeederList>>,
+    pub(crate) are_records_public: bool,
     pub(crate) roll: Roll,
     /// Those in which any seeder has enrolled. A player can name no other.
     pub(crate) regions: BTreeSet<String>,
     failed_use: Option<(String, Instant)>,
-    pub(crate) troubles: BTreeMap<Trouble, String>,
+    /// With the duty that has each.
+    troubles: BTreeMap<(Trouble, &'static str), String>,
     /// How many requests for a ticket have been answered in each way.
     pub(crate) tickets: BTreeMap<&'static str, u64>,
 }
@@ -68,6 +89,9 @@ pub(crate) struct State {
 pub(crate) struct View {
     pub(crate) fleet: Fleet,
     pub(crate) tally: Tally,
+    /// It is filled in only for the file, and does not add up.
+    #[serde(default)]
+    pub(crate) lately: Lately,
 }
 
 impl Secrets {
@@ -82,6 +106,12 @@ impl Secrets {
 pub(crate) fn read_strong_token(path: &Path) -> Result<String, Error> {
     let token = read_token(path)?;
     (token.len() >= TOKEN_LEN_MIN).then_some(token).ok_or_else(|| Error::WeakToken(path.into()))
+}
+
+impl State {
+    pub(crate) fn with(roll: Roll) -> Self {
+        Self { roll, ..Self::default() }
+    }
 }
 
 impl View {
@@ -105,6 +135,51 @@ impl Service {
                 "this server's admission key is not the game's",
             )),
         }
+    }
+
+    /// The rules, if this server is sure of them.
+    pub(crate) fn rules(&self) -> Result<Arc<Rules>, Refusal> {
+        self.records.fresh_rules().ok_or_else(Refusal::records_down)
+    }
+
+    /// The Unix time in milliseconds, by the origin's time servers if they find this machine's clock wrong.
+    pub(crate) fn now_ms(&self) -> u64 {
+        self.monitor.now_ms().unwrap_or_else(unix_ms)
+    }
+
+    /// Fails while a wrong clock may have yet to be found out. With no release, nobody needs the time.
+    pub(crate) fn check_clock(&self) -> Result<(), Refusal> {
+        let checked_at =
+            self.clock_checked_at.get().copied().unwrap_or(self.began_at + CLOCK_CHECK.1);
+        let is_checked = checked_at <= Instant::now() || self.game.channel_urls().is_empty();
+        let unchecked = || {
+            Refusal::unavailable("clock_unchecked", "this server has yet to ask its time servers")
+        };
+        is_checked.then_some(()).ok_or_else(unchecked)
+    }
+
+    /// Between two lists, while no ban comes.
+    pub(crate) fn list_round(&self) -> Duration {
+        fleet::beat(lock(&self.state).own.fleet.0.len()) * 2 / 3
+    }
+
+    /// The release in whose figures this one belongs. A way back is a delta to the release that has it.
+    pub(crate) fn counted_as(&self, patch: PatchId) -> PatchId {
+        let Some(ledger) = self.game.ledger() else { return patch };
+        let live_with_it =
+            ledger.channels().find(|(_, it)| it.ways_back.iter().any(|it| it.manifest == patch));
+        let owner =
+            || ledger.releases().find(|(_, it)| it.ways_back().any(|it| it.manifest == patch));
+        live_with_it.and_then(|it| it.1.live).or_else(|| owner().map(|it| it.0)).unwrap_or(patch)
+    }
+
+    pub(crate) fn notes(&self) -> [&Note; 3] {
+        [&self.records.copy, &self.bars.note, &self.roll_note]
+    }
+
+    pub(crate) fn note_the_roll(&self) {
+        let changed = lock(&self.state).roll.if_changed();
+        changed.into_iter().for_each(|it| self.roll_note.set(it.to_bytes()));
     }
 
     /// A player's ticket is for one channel, and a seeder's, with none, for all.
@@ -148,7 +223,7 @@ impl Service {
         view.fleet.0.retain(|key, _| {
             rules.as_ref().is_none_or(|it| !it.is_banned(&AccountId::of_seeder(key)))
         });
-        view.fleet.forget_the_old(unix_ms());
+        view.fleet.forget_the_old(self.now_ms());
         view
     }
 
@@ -170,8 +245,8 @@ impl Service {
             .map(|it| it.0)
     }
 
-    /// Says what is wrong in one respect, or that nothing is. The log has each change.
-    pub(crate) fn note(&self, trouble: Trouble, text: Option<String>) {
+    /// Says what one duty finds wrong, or that nothing is. The log has each change.
+    pub(crate) fn note(&self, trouble: (Trouble, &'static str), text: Option<String>) {
         let mut state = lock(&self.state);
         match (state.troubles.remove(&trouble), &text) {
             (None, Some(text)) => tracing::warn!("{text}"),
@@ -183,14 +258,21 @@ impl Service {
 
     /// Gives the monitor the latest figures, and the origin the least speed.
     pub(crate) fn report(&self) {
+        if self.monitor.now_ms().is_some() {
+            self.clock_checked_at.get_or_init(|| Instant::now() + CLOCK_CHECK.0);
+        }
         let (view, rules, configured) = (self.view(), self.records.rules(), self.configured_kbit());
         let least_kbit = rules.as_ref().map_or(configured, |it| it.least_kbit(configured));
         self.controls.set_least_speed(least_kbit);
-        let (fleet, releases) = (view.fleet.by_region(unix_ms()), view.tally.outcomes());
+        let (fleet, releases) = (view.fleet.by_region(self.now_ms()), view.tally.outcomes());
         let banned = rules.map_or(0, |it| it.bans().len() as u64);
         let mut state = lock(&self.state);
         state.regions.extend(view.fleet.0.into_values().map(|it| it.region));
-        let (tickets, troubles) = (state.tickets.clone(), state.troubles.clone());
+        let (tickets, mut troubles) = (state.tickets.clone(), BTreeMap::<_, String>::new());
+        for ((trouble, _), text) in &state.troubles {
+            let all = troubles.entry(*trouble).or_default();
+            *all = format!("{all} {text}").trim_start().into();
+        }
         drop(state);
         self.monitor.note_service(ServiceStatus {
             fleet,

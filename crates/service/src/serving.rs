@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 
 use patchswarm_monitor::{Endpoint, Monitor};
 use patchswarm_runtime::{self as runtime, Controls, Options, Trust, files};
-use patchswarm_server::{self as server, Channels, MakeOptions, OriginConfig, Releases};
+use patchswarm_server::{self as server, MakeOptions, NamedGame, OriginConfig, Releases};
 use patchswarm_store::Settings;
 use patchswarm_trust::PeerId;
 
 use crate::host::{Config, Host};
 use crate::join::{Enrolment, Join};
-use crate::{Certificate, Error, TICK};
+use crate::{Certificate, Error};
 
 /// What both kinds of server are run with.
 pub struct Serving<'a> {
@@ -37,7 +37,7 @@ pub struct Hosting {
     pub keys: Option<PathBuf>,
     /// With none, only the service runs.
     pub origin: Option<OriginConfig>,
-    /// By default, the service listens on every IPv4 address at the port in its URLs.
+    /// By default, the service listens on every address at the port in its URLs.
     pub listen: Option<SocketAddr>,
     /// With none, it may listen only on loopback.
     pub certificate: Option<Certificate>,
@@ -84,8 +84,13 @@ impl Serving<'_> {
     fn try_hosting(&self, hosting: Hosting) -> Result<(), Error> {
         let Hosting { settings, keys, origin, listen, certificate } = hosting;
         let key = origin.as_ref().map(|it| it.key.as_path());
+        let settings = Settings::read(&settings)?;
+        let has_time_servers =
+            |it: &OriginConfig| !it.time_servers.is_empty() || !settings.time_servers.is_empty();
         let config = Config {
-            settings: Settings::read(&settings)?,
+            checks_clock: origin.as_ref().is_some_and(has_time_servers),
+            game: NamedGame::new(settings.clone()),
+            settings,
             keys: keys.as_deref().or(key.and_then(Path::parent)).unwrap_or(Path::new("")).into(),
             origin: key.map(files::read_key).transpose()?.map(|it| it.id()),
             folder: self.folder.join("service"),
@@ -96,26 +101,24 @@ impl Serving<'_> {
         };
         let host = Host::start(&config)?;
         host.address().into_iter().for_each(|it| (self.events)(Event::Listening(it)));
-        let Some(mut origin) = origin else { return Ok(self.show_health_until_stopped()?) };
-        origin.attested_by = Some(settings);
+        let Some(mut origin) = origin else { return Ok(self.run_without_an_origin(&config.game)?) };
+        origin.attested_by = Some(config.settings.path.clone());
         if origin.time_servers.is_empty() {
             origin.time_servers = config.settings.time_servers;
         }
         // Surveys bring players the minimum speed, so the service needs them with no dashboard too.
         let surveys = host.address().is_some();
         let complete = |options| Options { surveys, ..options };
-        self.follow(host.channels(), config.settings.game, Some(origin), &complete)
+        let releases = Releases::Named { game: config.game, store: self.folder.into() };
+        self.follow(releases, config.settings.game, Some(origin), &complete)
     }
 
-    fn show_health_until_stopped(&self) -> Result<(), server::Error> {
+    fn run_without_an_origin(&self, game: &NamedGame) -> Result<(), server::Error> {
         let site = self.http.serve(&self.monitor, None, 0)?;
         if let Some(address) = site.as_ref().map(|it| it.address()) {
             (self.events)(Event::Server(server::Event::Http { patch: None, address }));
         }
-        while !self.controls.is_stopped() {
-            std::thread::sleep(TICK);
-        }
-        Ok(())
+        game.keep_alone(&self.state(), &self.controls)
     }
 
     fn try_seeding(&self, seeding: Seeding) -> Result<(), Error> {
@@ -134,20 +137,22 @@ impl Serving<'_> {
         (self.events)(Event::Enrolled(enrolment.game()));
         let complete = |options| Options { ticket: enrolment.ticket(), ..options };
         let pin = publisher.unwrap_or(enrolment.game());
-        let served = self.follow(enrolment.channels(), pin, None, &complete);
+        let releases =
+            Releases::Followed { channels: enrolment.channels(), store: self.folder.into() };
+        let served = self.follow(releases, pin, None, &complete);
         enrolment.finish().and(served)
     }
 
     /// `complete` adds to the options of each peer that starts.
     fn follow(
         &self,
-        channels: Channels,
+        releases: Releases,
         pin: PeerId,
         origin: Option<OriginConfig>,
         complete: &(dyn Fn(Options) -> Options + Sync),
     ) -> Result<(), Error> {
         let config = server::Config {
-            releases: Releases::Followed { channels, store: self.folder.into() },
+            releases,
             origin,
             trust: Trust::Pinned(pin),
             state: Some(self.state()),

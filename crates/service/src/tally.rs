@@ -1,11 +1,13 @@
 //! Counts each release's players, their waits and the studio's bytes, in sums that servers can add up.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use patchswarm_monitor::{Bill, Outcome, Waits};
 use patchswarm_runtime::service::Wait;
-use patchswarm_trust::{PatchId, PeerId};
+use patchswarm_trust::{PatchId, PeerId, SeederList};
 use serde::{Deserialize, Serialize};
+
+use crate::roll::{Counted, Known, Lately, Roll};
 
 /// Each class of waits is this many times as long as the last, so a percentile is off by 1% at most.
 const CLASS_RATIO: f64 = 1.02;
@@ -13,11 +15,8 @@ const CLASS_RATIO: f64 = 1.02;
 /// The releases whose figures are kept: those that have had a player or sent a byte last.
 const RELEASES_MAX: usize = 16;
 
-/// The players that one server remembers for a release, at about 32 bytes each. Further ones may be counted twice.
-const PLAYERS_MAX: usize = 2_000_000;
-
-/// The releases whose players it remembers.
-const REMEMBERED_MAX: usize = 4;
+/// The runs of seeders that one release's bill has room for: the largest fleet, restarted once.
+const RUNS_MAX: usize = 2 * SeederList::SEEDERS_MAX;
 
 /// A player whose update began this much later than its first has been started again.
 const RESTART_MIN_MS: u64 = 5000;
@@ -34,6 +33,9 @@ struct Release {
     changed_ms: u64,
     regions: BTreeMap<String, Players>,
     bill: Bill,
+    /// What each run of a seeder has sent in all, besides the bill's. Several servers may have heard one.
+    #[serde(default)]
+    seeders: BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,21 +44,6 @@ struct Players {
     started: i64,
     /// How many have finished in each class of waits.
     finished: BTreeMap<u16, u64>,
-}
-
-/// Whom this server has counted since its start, by the first bytes of their keys.
-#[derive(Default)]
-pub(crate) struct Roll {
-    releases: Vec<(PatchId, HashMap<u64, Known>)>,
-    regions: Vec<String>,
-}
-
-#[derive(Clone, Copy)]
-struct Known {
-    began_ms: u64,
-    /// Its place in [`Roll::regions`].
-    region: u32,
-    has_finished: bool,
 }
 
 impl Tally {
@@ -68,36 +55,63 @@ impl Tally {
         wait: &Wait,
         now_ms: u64,
     ) {
-        let name = wait.region.as_deref().unwrap_or(NO_REGION);
-        let (began_ms, region) = (now_ms.saturating_sub(wait.waited_ms), roll.place_of(name));
-        let key = u64::from_le_bytes(*peer.0.first_chunk().expect("a key has 32 bytes"));
-        let known = roll.players_of(patch).get(&key).copied();
+        let (name, key) = (wait.region.as_deref().unwrap_or(NO_REGION), Roll::key_of(&peer));
+        let (began_ms, known) = (now_ms.saturating_sub(wait.waited_ms), roll.get(patch, key));
         if known.is_some_and(|it| it.has_finished) {
             return;
         }
-        let release = self.release(patch, now_ms);
-        let mut count =
-            |name: &str, more| release.regions.entry(name.into()).or_default().started += more;
-        known.inspect(|it| count(&roll.regions[it.region as usize], -1));
-        count(name, (known.is_some() || !wait.is_counted).into());
-        let first_ms = known.map(|it| it.began_ms).filter(|&it| it + RESTART_MIN_MS < began_ms);
+        let (release, mut ours) =
+            (self.release(patch, now_ms), known.map(|it| it.ours).unwrap_or_default());
+        known.inspect(|it| release.players(roll.region_of(it)).started -= 1);
+        ours.start |= known.is_none() && !wait.is_counted;
+        release.players(name).started += i64::from(known.is_some() || !wait.is_counted);
+        let first_ms =
+            known.map(|it| it.began_ms).filter(|&it| it.saturating_add(RESTART_MIN_MS) < began_ms);
         if wait.finished {
-            let waited_ms = first_ms.map_or(wait.waited_ms, |it| now_ms - it);
+            let waited_ms = first_ms.map_or(wait.waited_ms, |it| now_ms.saturating_sub(it));
             let class = (waited_ms.max(1) as f64).log(CLASS_RATIO).round() as u16;
-            *release.regions.entry(name.into()).or_default().finished.entry(class).or_default() +=
-                1;
+            *release.players(name).finished.entry(class).or_default() += 1;
+            ours.finish = Some((class, wait.mirror_bytes));
+        }
+        // A pre-load tells of its bytes long before the install finishes.
+        let has_fetched = known.is_some_and(|it| it.has_fetched);
+        if wait.finished || !has_fetched {
             release.bill.add(Bill { mirror_bytes: wait.mirror_bytes, ..Bill::default() });
         }
-        let players = roll.players_of(patch);
-        if players.len() < PLAYERS_MAX || known.is_some() {
-            players.insert(
-                key,
-                Known {
-                    began_ms: first_ms.unwrap_or(began_ms),
-                    region,
-                    has_finished: wait.finished,
-                },
-            );
+        let player = Known {
+            began_ms: first_ms.unwrap_or(began_ms),
+            region: roll.place_of(name),
+            has_fetched: has_fetched || wait.mirror_bytes > 0,
+            has_finished: wait.finished,
+            ours,
+        };
+        roll.enter(patch, key, player, Some(now_ms));
+    }
+
+    /// Takes in whom another server has lately counted. A player whose reply was lost has told both, and is left to
+    /// the one that `comes_first`.
+    pub(crate) fn compare(&mut self, roll: &mut Roll, theirs: &Lately, comes_first: bool) {
+        for (patch, key, other, region) in theirs.players() {
+            let Some(mut known) = roll.get(patch, key) else {
+                let player =
+                    Known { region: roll.place_of(region), ours: Counted::default(), ..other };
+                roll.enter(patch, key, player, None);
+                continue;
+            };
+            if comes_first && let Some(release) = self.0.get_mut(&patch) {
+                let players = release.players(roll.region_of(&known));
+                players.started -=
+                    i64::from(other.ours.start && std::mem::take(&mut known.ours.start));
+                if let Some((class, bytes)) =
+                    known.ours.finish.take_if(|_| other.ours.finish.is_some())
+                {
+                    players.finished.entry(class).and_modify(|it| *it = it.saturating_sub(1));
+                    release.bill.mirror_bytes = release.bill.mirror_bytes.saturating_sub(bytes);
+                }
+            }
+            known.has_fetched |= other.has_fetched;
+            known.has_finished |= other.has_finished;
+            roll.enter(patch, key, known, None);
         }
     }
 
@@ -107,11 +121,20 @@ impl Tally {
         }
     }
 
+    /// Takes a seeder's word of all that one `run` of it has sent. Hearing that twice changes nothing.
+    pub(crate) fn note_total(&mut self, patch: PatchId, run: u64, bytes: u64, now_ms: u64) {
+        let known = self.0.get(&patch).and_then(|it| it.seeders.get(&run));
+        if bytes > known.copied().unwrap_or(0) {
+            self.release(patch, now_ms).note_total(run, bytes);
+        }
+    }
+
     pub(crate) fn add(&mut self, other: &Self) {
         for (patch, theirs) in &other.0 {
             let ours = self.0.entry(*patch).or_default();
             ours.changed_ms = ours.changed_ms.max(theirs.changed_ms);
             ours.bill.add(theirs.bill);
+            theirs.seeders.iter().for_each(|(&run, &bytes)| ours.note_total(run, bytes));
             for (name, players) in &theirs.regions {
                 ours.regions.entry(name.clone()).or_default().add(players);
             }
@@ -123,10 +146,15 @@ impl Tally {
             let mut all = Players::default();
             release.regions.values().for_each(|it| all.add(it));
             let regions = release.regions.iter().map(|(name, it)| (name.clone(), it.waits()));
+            let mut bill = release.bill;
+            release
+                .seeders
+                .values()
+                .for_each(|&seeder_bytes| bill.add(Bill { seeder_bytes, ..Bill::default() }));
             Outcome {
                 all: all.waits(),
                 regions: regions.filter(|it| it.1.started > 0).collect(),
-                bill: release.bill,
+                bill,
             }
         };
         self.0.iter().map(|(&patch, it)| (patch, outcome(it))).collect()
@@ -142,6 +170,19 @@ impl Tally {
         let release = self.0.entry(patch).or_default();
         release.changed_ms = now_ms;
         release
+    }
+}
+
+impl Release {
+    fn players(&mut self, region: &str) -> &mut Players {
+        self.regions.entry(region.into()).or_default()
+    }
+
+    fn note_total(&mut self, run: u64, bytes: u64) {
+        if self.seeders.len() < RUNS_MAX || self.seeders.contains_key(&run) {
+            let total = self.seeders.entry(run).or_default();
+            *total = bytes.max(*total);
+        }
     }
 }
 
@@ -176,23 +217,6 @@ impl Players {
     }
 }
 
-impl Roll {
-    fn players_of(&mut self, patch: PatchId) -> &mut HashMap<u64, Known> {
-        let held =
-            self.releases.iter().position(|it| it.0 == patch).map(|at| self.releases.remove(at));
-        self.releases.truncate(REMEMBERED_MAX - 1);
-        self.releases.insert(0, held.unwrap_or((patch, HashMap::new())));
-        &mut self.releases[0].1
-    }
-
-    /// The names are those of enrolled seeders, so there are few.
-    fn place_of(&mut self, region: &str) -> u32 {
-        let place = self.regions.iter().position(|it| it == region).unwrap_or(self.regions.len());
-        self.regions.extend((place == self.regions.len()).then(|| region.into()));
-        place as u32
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -209,7 +233,7 @@ mod tests {
             waited_ms,
             finished,
             is_counted: finished,
-            mirror_bytes: 7,
+            mirror_bytes: u64::from(finished) * 7,
         }
     }
 
@@ -243,9 +267,48 @@ mod tests {
     }
 
     #[test]
+    fn a_player_whose_replies_are_lost_counts_once_whether_or_not_the_servers_have_compared_meanwhile()
+     {
+        let (mut tallies, mut rolls) = <([Tally; 2], [Roll; 2])>::default();
+        let words =
+            [false, true].map(|finished| Wait { is_counted: false, ..wait(None, 9, finished) });
+        // Each bit says whether they compare before one of the four words, and the fifth who hears first.
+        for history in 0..32 {
+            for step in 0..6 {
+                if step >= 4 || history >> step & 1 == 1 {
+                    let lately = rolls.each_mut().map(|it| it.lately(10));
+                    [0, 1].iter().for_each(|&at| {
+                        tallies[at].compare(&mut rolls[at], &lately[1 - at], at == 1)
+                    });
+                }
+                let at = (step + (history >> 4) as usize) % 2;
+                words
+                    .get(step / 2)
+                    .inspect(|it| tallies[at].count(&mut rolls[at], player(history), it, 10));
+            }
+        }
+        let [mut all, other] = tallies;
+        all.add(&other);
+        let Outcome { all, bill, .. } = &all.outcomes()[&PATCH];
+        assert_eq!((all.started, all.finished, bill.mirror_bytes), (32, 32, 32 * 7));
+    }
+
+    #[test]
+    fn a_seeders_bytes_are_billed_once_whoever_hears_of_them_and_again_after_its_restart() {
+        let [mut all, mut other] = <[Tally; 2]>::default();
+        [(1, 40), (1, 40), (1, 10)]
+            .iter()
+            .for_each(|&(run, bytes)| all.note_total(PATCH, run, bytes, 0));
+        [(1, 60), (2, 5)].iter().for_each(|&(run, bytes)| other.note_total(PATCH, run, bytes, 0));
+        all.add(&other);
+        assert_eq!(all.outcomes()[&PATCH].bill.seeder_bytes, 65);
+    }
+
+    #[test]
     fn a_player_counts_once_from_its_first_start_and_in_its_last_region() {
         let (mut tally, mut roll) = <(Tally, Roll)>::default();
         tally.count(&mut roll, player(1), &wait(None, 3000, false), 3000);
+        roll = Roll::from_bytes(&roll.if_changed().unwrap().to_bytes());
         tally.count(&mut roll, player(1), &wait(Some("us"), 1000, false), 61_000);
         for now_ms in [100_000, 200_000] {
             tally.count(&mut roll, player(1), &wait(Some("us"), 40_000, true), now_ms);

@@ -14,6 +14,7 @@ mod error;
 mod folder;
 mod note;
 mod probe;
+mod records;
 mod settings;
 
 use std::collections::{HashMap, HashSet};

@@ -14,7 +14,7 @@ const ROUNDS: usize = 4;
 const GET_MAX: Duration = Duration::from_secs(20);
 
 /// A blocking web client.
-struct Web {
+pub(crate) struct Web {
     client: reqwest::Client,
     runtime: tokio::runtime::Runtime,
 }
@@ -116,7 +116,7 @@ impl Drop for Probe<'_> {
 }
 
 impl Web {
-    fn new(url: &str) -> Result<Self, String> {
+    pub(crate) fn new(url: &str) -> Result<Self, String> {
         crate::bucket::install_tls();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let mut client = reqwest::Client::builder().timeout(GET_MAX);
@@ -129,7 +129,7 @@ impl Web {
     }
 
     /// The start of the body, which is all of a scratch file.
-    fn get(&self, url: WebUrl) -> Result<Vec<u8>, String> {
+    pub(crate) fn get(&self, url: WebUrl) -> Result<Vec<u8>, String> {
         let body = self.runtime.block_on(async {
             let mut reply =
                 self.client.get(url::Url::from(url)).send().await?.error_for_status()?;

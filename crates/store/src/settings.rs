@@ -1,6 +1,6 @@
 //! `patchswarm.toml`.
 
-mod service;
+pub(crate) mod service;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;

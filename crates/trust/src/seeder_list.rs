@@ -146,6 +146,11 @@ impl SeederList {
         !barred.is_empty() && barred.binary_search(&Self::mark_of(account)).is_ok()
     }
 
+    /// The [marks](Self::mark_of) of the accounts that it bars, in their order.
+    pub fn barred(&self) -> &[[u8; 8]] {
+        &self.notes.barred
+    }
+
     /// Whether it bars any account.
     pub fn bars_any(&self) -> bool {
         !self.notes.barred.is_empty()

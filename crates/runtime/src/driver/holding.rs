@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use patchswarm_protocol::statements::Heard;
+use patchswarm_protocol::wire::RELEASES_MAX;
 use patchswarm_protocol::{Holding, Input, Role, Selection, Stored, Time};
 use patchswarm_trust::{Manifest, PatchId, PeerId};
 use tokio::sync::watch;
@@ -119,6 +120,14 @@ impl Driver {
         match call {
             Call::Join(opened) if self.can_hold(&opened) => self.join(*opened).await,
             Call::Hold(manifest) => self.hold_besides(*manifest).await,
+            // A new node would have no more places, so a server's release starts again by itself.
+            Call::Join(opened)
+                if self.role != Role::Player
+                    && self.releases.len() >= RELEASES_MAX
+                    && self.find(opened.options.manifest.id()).is_none() =>
+            {
+                Ok(())
+            }
             // A release that does not fit starts again, with a new node.
             Call::Join(_) | Call::Close => {
                 if let Some(sharing) = &mut self.sharing {

@@ -101,7 +101,7 @@ pub(super) fn write_if_changed(path: &Path, bytes: Option<&[u8]>) -> Result<(), 
     match bytes {
         Some(bytes) if holds(bytes) => Ok(()),
         Some(bytes) => files::write_durably(path, bytes, Readers::Anyone),
-        None if path.exists() => fs::remove_file(path).to("delete", path),
+        None if files::exists(path)? => fs::remove_file(path).to("delete", path),
         None => Ok(()),
     }
 }

@@ -49,14 +49,17 @@ impl<'scope, 'env> Copier<'scope, 'env> {
     /// whole now. A seeder gives the swarm the first try, so that thousands do not all ask one web server.
     pub(super) fn fetch(&mut self, manifest: &Manifest, is_first: bool) -> Result<bool, Error> {
         let Follower { store, server, .. } = self.follower;
-        if manifest.layout().has_objects() && !manifest.objects().all(|it| store.has_file_for(&it))
-        {
+        let lacks_a_file = manifest.layout().has_objects()
+            && !manifest.objects().all(|it| store.has_file_for(&it));
+        // The mark may be in a folder that cannot be changed.
+        let is_whole = !lacks_a_file && store.is_whole(manifest.id());
+        if lacks_a_file {
             store.mark(manifest.id(), false);
             manifest.objects().try_for_each(|it| store.free_name_of(&it))?;
         }
         let is_on_the_web = sources(self.follower, manifest).first().is_some_and(|it| is_url(it));
-        if store.is_whole(manifest.id()) || (is_first && server.key.is_none() && is_on_the_web) {
-            return Ok(store.is_whole(manifest.id()));
+        if is_whole || (is_first && server.key.is_none() && is_on_the_web) {
+            return Ok(is_whole);
         }
         self.start(manifest.clone(), is_first)?;
         loop {

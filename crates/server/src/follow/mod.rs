@@ -3,6 +3,7 @@
 //!
 //! - A server carries the live, next and earlier releases of each channel. Those of one swarm share a node, which dials
 //!   under the first channel's live release.
+//! - A node holds 64 releases. Those that a channel names for players come first, and the rest are reported.
 //! - An origin copies a release from beside its manifest or channel, or from its mirrors. A seeder does so only if the
 //!   swarm gives it nothing, or the channel is a file.
 //! - A release is fetched only if all of it fits on the disk. One that fails is reported, and tried again.
@@ -13,35 +14,34 @@
 
 mod copies;
 mod fetching;
+mod plan;
 mod port;
 mod release;
 mod seeders;
 mod store;
+mod sweeping;
 mod watching;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use patchswarm_protocol::wire::Contact;
+use patchswarm_protocol::wire::{Contact, RELEASES_MAX};
 use patchswarm_runtime::{
-    ChannelCopy, Controls, GameKeeper, LoneDesk, SourceKind, Swarms, file_name_of, files,
-    retire_state,
+    ChannelCopy, Code, Controls, GameKeeper, LoneDesk, SourceKind, Swarms, file_name_of, files,
 };
-use patchswarm_trust::{ChannelState, PatchId};
+use patchswarm_trust::{ChannelState, GameId, PatchId};
 
+use self::plan::Plan;
 use self::port::Port;
 use self::store::Store;
+use self::sweeping::Deleting;
 use crate::server::{self, Catalog, Folders, Server, Serving, sleep};
-use crate::state::INNER;
-use crate::{Channels, Config, Error, Event, lock};
+use crate::{Channels, Config, Error, Event, NamedGame, lock};
 
 type RuntimeError = patchswarm_runtime::Error;
-
-/// Between tries at deleting.
-const DELETE_EVERY: Duration = Duration::from_secs(1);
 
 /// Most origins have a release by then, which opens the port for good.
 const DESK_AFTER: Duration = Duration::from_millis(500);
@@ -53,22 +53,33 @@ struct Follower<'a> {
     server: &'a Server<'a>,
     /// The channels' paths and URLs. A channel is known by its place in this list.
     locations: &'a Channels,
+    /// Adds to those, if the ledger is what lists them.
+    game: Option<&'a NamedGame>,
     store: Store,
-    /// Those whose game is known.
-    channels: Mutex<BTreeMap<usize, Channel>>,
-    /// Those that have been read in this run, or found to be absent.
-    read: Mutex<BTreeSet<usize>>,
-    /// The releases that have yet to be whole, or to fail, for the first time.
-    on_first_fetch: Mutex<BTreeSet<PatchId>>,
-    /// See [`Self::awaits_a_hint`].
-    unhinted: Mutex<BTreeMap<PatchId, Instant>>,
-    /// Why players cannot load that live release, for each channel.
-    unloadable: Mutex<BTreeMap<usize, (PatchId, String)>>,
-    /// See [`Self::recall_seeders`].
-    seeders: Mutex<Vec<Contact>>,
     port: Mutex<Port>,
     swarms: Swarms,
-    deleting: Mutex<Deleting>,
+    /// Never held while the disk or the web is asked.
+    state: Mutex<State>,
+}
+
+/// All that a follower has learnt in this run.
+#[derive(Default)]
+struct State {
+    /// Those whose game is known.
+    channels: BTreeMap<usize, Channel>,
+    /// Those that have been read in this run, or found to be absent.
+    read: BTreeSet<usize>,
+    /// The releases that have yet to be whole, or to fail, for the first time.
+    on_first_fetch: BTreeSet<PatchId>,
+    /// See [`Follower::awaits_a_hint`].
+    unhinted: BTreeMap<PatchId, Instant>,
+    /// Why players cannot load that live release, for each channel.
+    unloadable: BTreeMap<usize, (PatchId, String)>,
+    /// See [`Follower::recall_seeders`].
+    seeders: Vec<Contact>,
+    /// Those that have been reported as having no room in the node.
+    left_out: BTreeSet<PatchId>,
+    deleting: Deleting,
 }
 
 #[derive(Clone)]
@@ -78,18 +89,9 @@ struct Channel {
     keeper: GameKeeper,
 }
 
-#[derive(Default)]
-struct Deleting {
-    /// The releases that have been listed in this run, until they are deleted.
-    once_listed: BTreeSet<PatchId>,
-    /// Whether what earlier runs have left is gone too.
-    is_tidy: bool,
-    tried_at: Option<Instant>,
-}
-
 pub(crate) fn run(
     config: &Config,
-    locations: &Channels,
+    (locations, game): (&Channels, Option<&NamedGame>),
     root: &Path,
     controls: &Controls,
     events: &(dyn Fn(Event) + Sync),
@@ -107,27 +109,15 @@ pub(crate) fn run(
             .collect(),
     };
     let server = &Server::open(config, key, folders, controls, events)?;
-    let (channels, read, on_first_fetch, unhinted, unloadable, seeders, port, deleting) =
-        Default::default();
-    let follower = &Follower {
-        server,
-        locations,
-        store,
-        channels,
-        read,
-        on_first_fetch,
-        unhinted,
-        unloadable,
-        seeders,
-        port,
-        swarms: Swarms::of_a_server(),
-        deleting,
-    };
+    let (port, state, swarms) = (Mutex::default(), Mutex::default(), Swarms::of_a_server());
+    let follower = &Follower { server, locations, game, store, port, swarms, state };
+    game.inspect(|it| it.recall_at(server));
     follower.recall();
     let site = config.http.serve(&server.monitor, None, 0)?;
     site.iter().for_each(|it| events(Event::Http { patch: None, address: it.address() }));
     thread::scope(|scope| {
         server.spawn(scope, || follower.watch_all(scope));
+        game.and_then(|it| server.spawn(scope, move || it.watch_for(server)));
         if server.key.is_some() {
             server.spawn(scope, || follower.keep_the_desk_open());
         }
@@ -157,9 +147,10 @@ impl Follower<'_> {
     /// Takes up the channels that the store has, so that a restart needs no web server.
     fn recall(&self) {
         let Server { sources, config, .. } = self.server;
-        let locations = &self.locations.all();
+        let (places, locations) = (self.places(), &self.locations.all());
         locations.iter().for_each(|it| sources.set_place(it, SourceKind::Channel, None));
-        for (place, location) in locations.iter().enumerate() {
+        for place in places {
+            let location = &self.locations.at(place);
             if let Some(copy) = self.store.channels.at_start(location, locations, config.trust)
                 // The channel's reader tries again, and reports the error.
                 && let Ok(keeper) = self.server.keeper(copy.ledger().game())
@@ -171,9 +162,9 @@ impl Follower<'_> {
 
     /// Gives each channel its readers, also one that is added later.
     fn watch_all<'scope>(&'scope self, scope: &'scope thread::Scope<'scope, '_>) {
-        let (server, mut watched) = (self.server, 0);
+        let (server, mut watched) = (self.server, BTreeSet::new());
         while !server.controls.is_stopped() {
-            for place in std::mem::replace(&mut watched, self.locations.len())..watched {
+            for place in self.places().into_iter().filter(|&it| watched.insert(it)) {
                 if !self.channels().contains_key(&place) {
                     server.sources.set_place(&self.locations.at(place), SourceKind::Channel, None);
                 }
@@ -212,12 +203,21 @@ impl Follower<'_> {
             SourceKind::Channel,
             Some(&channel.keeper),
         );
-        lock(&self.channels).insert(place, channel);
+        self.state().channels.insert(place, channel);
         self.announce_the_channels();
     }
 
     fn channels(&self) -> BTreeMap<usize, Channel> {
-        lock(&self.channels).clone()
+        self.state().channels.clone()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.state)
+    }
+
+    /// Of all the channels, also any that the game's ledger has just got.
+    fn places(&self) -> Vec<usize> {
+        self.game.map_or(self.locations, NamedGame::channels).places()
     }
 
     /// Tells the monitor what they list, and the keepers: the studio asks which channels an origin follows, and a
@@ -230,7 +230,7 @@ impl Follower<'_> {
                 .into_iter()
                 .for_each(|it| self.server.monitor.note_channel_state(place, it));
             let is_its = |place: &usize| channels.get(place).is_none_or(|it| it.keeper.is(keeper));
-            let places = Vec::from_iter((0..self.locations.len()).filter(is_its));
+            let places = Vec::from_iter(self.locations.places().into_iter().filter(is_its));
             let states = places.iter().filter_map(|it| channels.get(it)?.state());
             let named = states.flat_map(|it| Vec::from_iter(it.named())).collect();
             keeper.set_channels(
@@ -240,48 +240,45 @@ impl Follower<'_> {
         }
     }
 
-    /// Whether all may be deleted that is not listed. A channel that has not been read in this run may list what the
-    /// store does not know of, so until then only what another has dropped may go.
+    /// Whether every channel has been read in this run.
     fn knows_all(&self) -> bool {
-        let (read, channels) = (lock(&self.read).len(), self.channels());
-        read == self.locations.len()
-            && !channels.is_empty()
+        let channels = self.channels();
+        // The read that has brought a ledger may have brought a channel too, so the places are looked at afterwards.
+        !channels.is_empty()
             && channels.values().all(|it| it.keeper.has_read_a_source())
+            && self.places().iter().all(|it| self.state().read.contains(it))
     }
 
-    /// Deletes all else, or `only` those of it. Returns false if it is too early to tell.
-    fn keep_only(&self, wanted: &BTreeSet<PatchId>, only: Option<&BTreeSet<PatchId>>) -> bool {
-        let give_up =
-            |error: &RuntimeError| tracing::warn!(%error, "an old release stays on the disk");
-        self.recall_seeders();
-        let states = files::children(&self.server.state.join(INNER)).inspect_err(give_up);
-        for state in states.iter().flatten().filter(|it| it.is_dir()) {
-            let has = |all: &BTreeSet<_>| all.iter().any(|it| state.ends_with(format!("{it:.16}")));
-            if !has(wanted) && only.is_none_or(has) {
-                retire_state(state).inspect_err(give_up).ok();
-            }
+    fn plan(&self) -> Plan {
+        Plan::of(&self.look())
+    }
+
+    /// The channels as they are now. Those of one game are all from one ledger.
+    fn look(&self) -> Vec<(usize, GameId, ChannelState)> {
+        let mut memories = BTreeMap::new();
+        let state_of = |(place, Channel { copy, keeper })| {
+            let memory = keeper.memory();
+            let game = memory.game().id();
+            let ledger = memories.entry(game).or_insert(memory).ledger()?;
+            Some((place, game, ledger.channel(&copy.name)?.clone()))
+        };
+        self.channels().into_iter().filter_map(state_of).collect()
+    }
+
+    /// Tells the monitor and the owner of each release that has no room, once it has ended.
+    fn report_the_left_out(&self, plan: &Plan, running: &BTreeSet<PatchId>) {
+        let (server, now) = (self.server, &plan.left_out - running);
+        let before = std::mem::replace(&mut self.state().left_out, now.clone());
+        (&(&before - &now) - running).into_iter().for_each(|it| server.monitor.forget(it));
+        for &patch in now.difference(&before) {
+            let message = &format!(
+                "a server carries at most {RELEASES_MAX} releases of a game, and its channels list more; promote with a \
+                 lower --earlier"
+            );
+            tracing::warn!(%patch, reason = message, "not served");
+            server.monitor.note_failure(patch, Code::Manifest, message);
+            (server.events)(Event::Ended { patch, message });
         }
-        self.store.keep_only(wanted, only).inspect_err(give_up).unwrap_or(true)
-    }
-
-    /// Whether a release that has been dropped still takes its disk.
-    fn is_about_to_delete(&self) -> bool {
-        let listed = self.listed();
-        !lock(&self.deleting).once_listed.is_subset(&listed)
-    }
-
-    /// Each release to be served, with the place of the first channel that names it for players.
-    fn listing(&self) -> BTreeMap<PatchId, Option<usize>> {
-        let mut listing = BTreeMap::<_, Option<usize>>::new();
-        for (place, state) in
-            self.channels().iter().filter_map(|(&place, it)| Some((place, it.state()?)))
-        {
-            for patch in state.served() {
-                let named_on = listing.entry(patch).or_default();
-                *named_on = named_on.or(state.names(patch).then_some(place));
-            }
-        }
-        listing
     }
 
     /// The channel by which to fetch a release: if possible, one whose own file lists it, and so says where it lies.
@@ -296,14 +293,13 @@ impl Follower<'_> {
     /// A neighbour, the store or another channel may bring the ledger that lists a release before its own channel's
     /// file does. The channels are then read out of turn.
     fn awaits_a_hint(&self, patch: PatchId) -> bool {
-        let mut unhinted = lock(&self.unhinted);
         if self.store.is_whole(patch)
             || self.channel_for(patch).is_none_or(|it| it.lists_itself(patch))
         {
-            unhinted.remove(&patch);
+            self.state().unhinted.remove(&patch);
             return false;
         }
-        let since = unhinted.entry(patch).or_insert_with(|| {
+        let since = *self.state().unhinted.entry(patch).or_insert_with(|| {
             self.server.keepers.ask_for_reads();
             Instant::now()
         });
@@ -313,25 +309,22 @@ impl Follower<'_> {
 
 impl Catalog for Follower<'_> {
     fn listed(&self) -> BTreeSet<PatchId> {
-        self.listing().into_keys().collect()
+        self.plan().listed()
     }
 
-    /// One at a time. Live releases come first, and earlier ones then find most of their objects here.
+    /// One at a time.
     fn due(&self, running: &BTreeSet<PatchId>) -> Vec<PatchId> {
-        let mut on_first_fetch = lock(&self.on_first_fetch);
-        on_first_fetch.retain(|it| running.contains(it));
-        let is_due = |(patch, named_on): &(PatchId, Option<usize>)| {
-            !running.contains(patch)
-                && !self.awaits_a_hint(*patch)
-                && (named_on.is_some() || on_first_fetch.is_empty() || self.store.is_whole(*patch))
-        };
-        let next =
-            self.listing().into_iter().filter(is_due).min_by_key(|it| it.1.unwrap_or(usize::MAX));
-        let next = Vec::from_iter(next.map(|it| it.0));
-        on_first_fetch.extend(&next);
+        let plan = self.plan();
+        self.report_the_left_out(&plan, running);
+        self.state().on_first_fetch.retain(|it| running.contains(it));
+        let is_fetching = !self.state().on_first_fetch.is_empty();
+        let is_whole = |it| self.store.is_whole(it);
+        let next = plan.next(running, is_fetching, is_whole, |it| !self.awaits_a_hint(it));
         self.announce_the_channels();
-        lock(&self.deleting).once_listed.extend(&next);
-        next
+        let mut state = self.state();
+        state.on_first_fetch.extend(next);
+        state.deleting.once_listed.extend(next);
+        Vec::from_iter(next)
     }
 
     fn serve(&self, serving: &Serving) {
@@ -341,30 +334,15 @@ impl Catalog for Follower<'_> {
     fn tidy(&self, running: &BTreeSet<PatchId>) {
         // Asked first, since a channel may be read at any moment.
         let knows_all = self.knows_all();
-        if lock(&self.read).len() == self.locations.len()
+        let has_read_all = self.state().read.len() == self.locations.len();
+        if has_read_all
             && !self.channels().is_empty()
             && let Err(error) = self.server.sources.check_settings()
         {
             return self.server.fail(error);
         }
-        let states = Vec::from_iter(self.channels().values().filter_map(Channel::state));
-        self.swarms.prefer(states.iter().flat_map(ChannelState::served).collect());
-        let listed = self.listed();
-        let wanted = &listed | running;
-        let mut deleting = lock(&self.deleting);
-        deleting.once_listed.extend(listed);
-        let dropped = &deleting.once_listed - &wanted;
-        let is_due = !dropped.is_empty() || (knows_all && !deleting.is_tidy);
-        if !is_due || deleting.tried_at.is_some_and(|it| it.elapsed() < DELETE_EVERY) {
-            return;
-        }
-        let is_done = self.keep_only(&wanted, (!knows_all).then_some(&dropped));
-        (deleting.is_tidy, deleting.tried_at) = (is_done && knows_all, Some(Instant::now()));
-        for patch in dropped.into_iter().filter(|_| is_done) {
-            deleting.once_listed.remove(&patch);
-            tracing::info!(%patch, "no channel lists this release any more");
-            patchswarm_runtime::return_freed_memory();
-            (self.server.events)(Event::Dropped(patch));
-        }
+        let channels = self.look();
+        self.swarms.prefer(channels.iter().flat_map(|it| it.2.served()).collect());
+        self.sweep(&Plan::of(&channels), running, knows_all);
     }
 }

@@ -12,7 +12,8 @@ use patchswarm_runtime::{
 use patchswarm_trust::{Followed, Manifest, SeederList};
 
 use super::fetching::{Copier, stall_max};
-use super::{Channel, DELETE_EVERY, Follower, RuntimeError};
+use super::sweeping::DELETE_EVERY;
+use super::{Channel, Follower, RuntimeError};
 use crate::server::{self, Patch, Serving, sleep};
 use crate::state::inner_state;
 use crate::{Error, lock};
@@ -61,7 +62,7 @@ pub(super) fn serve(follower: &Follower, serving: &Serving) {
         attempt.end_first_fetch();
         serving.note_begun();
         (attempt.is_first, attempt.has_just_failed) = (false, served.is_err());
-        let give_way = || lock(&follower.port).give_way(patch, follower.listing().into_keys());
+        let give_way = || lock(&follower.port).give_way(patch, follower.plan().carried.into_keys());
         pause = match served {
             Ok(()) | Err(Error::Runtime(RuntimeError::Stopped)) => PAUSES.0,
             Err(error @ Error::Runtime(RuntimeError::Network(_))) if !give_way() && !is_early => {
@@ -70,7 +71,7 @@ pub(super) fn serve(follower: &Follower, serving: &Serving) {
             // An origin that has been added to the live release has no part in the earlier ones. A kept
             // ledger may still call one of those live.
             Err(Error::Runtime(RuntimeError::NotAnOrigin(_) | RuntimeError::NoAddress))
-                if is_early || follower.listing().get(&patch) == Some(&None) =>
+                if is_early || follower.plan().carried.get(&patch) == Some(&None) =>
             {
                 server.monitor.forget(patch);
                 (pause * 2).min(PAUSES.1)
@@ -213,7 +214,7 @@ impl<'env> Attempt<'env> {
 
     /// Says whether that had yet to end.
     fn end_first_fetch(&self) -> bool {
-        lock(&self.follower.on_first_fetch).remove(&self.serving.patch)
+        self.follower.state().on_first_fetch.remove(&self.serving.patch)
     }
 }
 

@@ -5,7 +5,6 @@ use patchswarm_protocol::wire::Contact;
 use patchswarm_runtime::remembered_contacts;
 
 use super::Follower;
-use crate::lock;
 use crate::state::inner_state;
 
 /// Any one that answers names more.
@@ -25,7 +24,7 @@ impl Follower<'_> {
                 found.extend((!found.contains(&seeder)).then_some(seeder));
             }
         }
-        let mut known = lock(&self.seeders);
+        let known = &mut self.state().seeders;
         if !found.is_empty() {
             *known = found;
         }

@@ -19,6 +19,7 @@ use patchswarm_trust::{Digest, Manifest, Object, PatchId, Statement};
 use patchswarm_update::Release;
 
 use super::copies::{ChannelCopies, write_if_changed};
+use super::plan::Sweep;
 use crate::lock;
 
 /// Shows that the folder is ours to delete from, and is locked while a server uses it.
@@ -103,7 +104,7 @@ impl Store {
     }
 
     pub(super) fn is_whole(&self, patch: PatchId) -> bool {
-        self.release(patch).join(WHOLE).exists()
+        files::exists(&self.release(patch).join(WHOLE)).unwrap_or(false)
     }
 
     /// Whether there is a file of the object's length. A server hashes whatever it serves.
@@ -174,41 +175,49 @@ impl Store {
         Ok(manifests.flat_map(|it| Vec::from_iter(it.objects().map(|it| it.hash))).collect())
     }
 
-    /// Deletes all that the `wanted` releases do not use, or of the other releases `only` some. Returns false,
-    /// and deletes nothing, while a wanted manifest has yet to come: it may be a hotfix of a release that is going.
-    pub(super) fn keep_only(
-        &self,
-        wanted: &BTreeSet<PatchId>,
-        only: Option<&BTreeSet<PatchId>>,
-    ) -> Result<bool, Error> {
-        let is_spared = |patch: &PatchId| {
-            only.is_some_and(|it| !it.contains(patch)) && self.manifest(*patch).is_some()
-        };
-        let wanted = &(wanted | &self.releases()?.into_iter().filter(is_spared).collect());
+    /// Returns false, and deletes nothing, while a wanted manifest has yet to come: it may be a hotfix of a release that
+    /// is going. What cannot be deleted holds up nothing else, and the first such error is returned.
+    pub(super) fn sweep(&self, sweep: &Sweep) -> Result<bool, Error> {
         let (objects, mut used) = (self.root.join(Release::OBJECTS), BTreeSet::new());
-        let mut unwritten = lock(&self.unwritten);
-        unwritten.retain(|patch, _| wanted.contains(patch));
-        for &patch in wanted {
-            let manifest = self.manifest(patch).or_else(|| unwritten.get(&patch).cloned());
-            let Some(manifest) = manifest else { return Ok(false) };
-            used.extend(manifest.objects().map(|it| objects.join(it.path())));
+        let (mut going, mut unwritten) =
+            (BTreeSet::from_iter(self.releases()?), lock(&self.unwritten));
+        unwritten.retain(|patch, _| sweep.wanted.contains(patch));
+        for patch in (&going | &sweep.wanted).into_iter().filter(|&it| !sweep.deletes(it)) {
+            let in_memory = unwritten.get(&patch).cloned();
+            match in_memory.map_or_else(|| self.sound_manifest(patch), |it| Ok(Some(it)))? {
+                Some(manifest) => used.extend(manifest.objects().map(|it| objects.join(it.path()))),
+                None if sweep.wanted.contains(&patch) => return Ok(false),
+                None => continue,
+            }
+            going.remove(&patch);
         }
-        for patch in self.releases()?.into_iter().filter(|it| !wanted.contains(it)) {
+        let delete_release = |patch| {
             let folder = self.release(patch);
-            fs::remove_dir_all(&folder).to("delete", &folder)?;
-        }
+            fs::remove_dir_all(&folder).to("delete", &folder)
+        };
+        let released = going.into_iter().map(delete_release).fold(Ok(()), Result::and);
         // A draft has its object's name, and an extension. What has any other name is not ours.
         let is_unused = |path: &&PathBuf| {
             let (own, name) = (path.with_extension(""), path.file_stem().and_then(OsStr::to_str));
             let object = name.and_then(|it| it.parse().ok()).map(|hash| Object { len: 0, hash });
             object.is_some_and(|it| objects.join(it.path()) == own) && !used.contains(&own)
         };
-        for folder in children(&objects)?.iter().filter(|it| it.is_dir() && is_a_prefix(it)) {
-            for path in children(folder)?.iter().filter(is_unused) {
-                files::if_present(fs::remove_file(path)).to("delete", path)?;
+        let delete =
+            |path: &PathBuf| files::if_present(fs::remove_file(path)).to("delete", path).map(drop);
+        let empty = |folder: &PathBuf| match is_a_prefix(folder) && files::is_folder(folder)? {
+            true => {
+                children(folder)?.iter().filter(is_unused).map(delete).fold(Ok(()), Result::and)
             }
-        }
-        Ok(true)
+            false => Ok(()),
+        };
+        children(&objects)?.iter().map(empty).fold(released, Result::and).map(|()| true)
+    }
+
+    /// `None` only if it is certainly absent or damaged.
+    fn sound_manifest(&self, patch: PatchId) -> Result<Option<Manifest>, Error> {
+        let path = self.manifest_path(patch);
+        let bytes = files::read_own(&path).to("read", &path)?;
+        Ok(bytes.and_then(|it| Manifest::from_bytes(&it).ok()).filter(|it| it.id() == patch))
     }
 
     pub(super) fn releases(&self) -> Result<Vec<PatchId>, Error> {
@@ -224,4 +233,21 @@ impl Store {
 /// Others, such as `lost+found`, may not even be readable.
 fn is_a_prefix(folder: &Path) -> bool {
     folder.file_name().is_some_and(|it| it.len() == 2)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_release_whose_manifest_cannot_be_read_is_not_taken_for_dropped() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, unread) = (Store::open(folder.path()).unwrap(), PatchId([1; 32]));
+        // Every read of a folder fails.
+        fs::create_dir_all(store.manifest_path(unread)).unwrap();
+        let sweep =
+            Sweep { wanted: BTreeSet::new(), dropped: [PatchId([2; 32])].into(), is_full: false };
+        assert!(store.sweep(&sweep).is_err());
+        assert_eq!(store.releases().unwrap(), [unread]);
+    }
 }

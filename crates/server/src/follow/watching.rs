@@ -9,10 +9,10 @@ use patchswarm_runtime::{
 use patchswarm_trust::{Ledger, Relation};
 
 use super::{Channel, Follower};
+use crate::Event;
 use crate::readers::READ_EVERY;
 use crate::server::sleep;
 use crate::sources::name_of;
-use crate::{Event, lock};
 
 /// Seeders are many, so they ask a web server less often.
 const SEEDERS_ASK_EVERY: Duration = Duration::from_secs(10);
@@ -77,11 +77,11 @@ impl Follower<'_> {
                     Err(Error::Stopped) => return,
                     Err(error) => {
                         let why = format!("players cannot load its live release: {error}");
-                        lock(&self.unloadable).insert(place, (live, why));
+                        self.state().unloadable.insert(place, (live, why));
                     }
                     Ok(manifest) => {
                         by.keeper.keep_withdrawal_of(&manifest);
-                        lock(&self.unloadable).remove(&place);
+                        self.state().unloadable.remove(&place);
                         pause = manifest.terms().key_interval * MANIFESTS_ROUND;
                     }
                 }
@@ -123,7 +123,7 @@ impl Watcher<'_> {
             // Such as a beta that has yet to be made.
             Err(error) if WatchedFile::is_absence(&error) => {
                 server.sources.place_read(location, round, &SourceRead::Absent);
-                lock(&follower.read).insert(place);
+                follower.state().read.insert(place);
                 return Some(error.to_string());
             }
             Err(error) => return fail(error.to_string()),
@@ -136,7 +136,7 @@ impl Watcher<'_> {
         follower.hold(place, channel);
         let read = if is_cached { SourceRead::Cached(ledger) } else { SourceRead::Fresh(ledger) };
         server.sources.place_read(location, round, &read);
-        lock(&follower.read).insert(place);
+        follower.state().read.insert(place);
         let kept = self.keep(&copy).err().map(|it| it.to_string());
         let refusal = match keeper.memory().relation_of(copy.ledger()) {
             Relation::Forked => Some(FORKED),
@@ -147,7 +147,7 @@ impl Watcher<'_> {
                 server.monitor.now_ms().is_some_and(has_expired).then_some("it has expired")
             }
         };
-        let unloadable = lock(&follower.unloadable).get(&place).cloned();
+        let unloadable = follower.state().unloadable.get(&place).cloned();
         let unloadable = unloadable.filter(|it| copy.live().is_ok_and(|live| live == it.0));
         refusal.map(String::from).or(kept).or(unloadable.map(|it| it.1))
     }
@@ -212,7 +212,7 @@ impl Watcher<'_> {
             location: name_of(location),
             state: channel.as_ref().and_then(Channel::state),
             expires_ms: public.and_then(|it| it.ledger().expires_ms(&name)),
-            is_unmade: channel.is_none() && lock(&follower.read).contains(&self.place),
+            is_unmade: channel.is_none() && follower.state().read.contains(&self.place),
             name,
             trouble,
         };

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
+use governor::{DefaultDirectRateLimiter, DefaultKeyedRateLimiter, Quota, RateLimiter};
 use hyper::StatusCode;
 use hyper::header::AUTHORIZATION;
 use patchswarm_mirror::LazyClient;
@@ -22,6 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::http::{Answer, Request, host_of};
+use crate::records::Rules;
 use crate::refusal::Refusal;
 use crate::service::{Service, read_strong_token};
 use crate::{Error, lock};
@@ -31,6 +32,9 @@ const OF_A_HOST: (u32, u32) = (20, 200);
 
 /// How many tickets one account may ask for a minute, and at once. Each costs the studio a request to its records.
 const OF_AN_ACCOUNT: (u32, u32) = (6, 20);
+
+/// What seeders are sent of the list while the CDN does not give it. It has room for the longest.
+const LIST_KIB_PER_S: u32 = 16 << 10;
 
 /// The most requests that wait for the records at once. Each has a thread.
 pub(crate) const AT_THE_RECORDS_MAX: usize = 128;
@@ -42,6 +46,7 @@ pub(crate) struct Api {
     service: Arc<Service>,
     hosts: DefaultKeyedRateLimiter<IpAddr>,
     accounts: DefaultKeyedRateLimiter<String>,
+    lists: DefaultDirectRateLimiter,
     at_the_records: Arc<Semaphore>,
     /// For the monitor's looks at the mirrors.
     client: LazyClient,
@@ -81,6 +86,7 @@ impl Api {
             service,
             hosts: RateLimiter::keyed(hosts),
             accounts: RateLimiter::keyed(accounts),
+            lists: RateLimiter::direct(Quota::per_second(count(LIST_KIB_PER_S))),
             at_the_records,
             client: LazyClient::default(),
         }
@@ -94,8 +100,15 @@ impl Api {
 
     fn health(&self) -> Result<Value, Refusal> {
         self.service.ledger()?;
-        self.service.records.fresh_rules().ok_or_else(Refusal::records_down)?;
+        self.rules_for_tickets()?;
+        self.service.check_clock()?;
         Ok(json!({ "healthy": true }))
+    }
+
+    /// A ticket puts its account's name in the records, where no stranger may find it.
+    fn rules_for_tickets(&self) -> Result<Arc<Rules>, Refusal> {
+        let are_public = lock(&self.service.state).are_records_public;
+        if are_public { Err(Refusal::records_down()) } else { self.service.rules() }
     }
 
     fn limit(&self, request: &Request) -> Result<(), Refusal> {

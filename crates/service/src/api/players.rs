@@ -2,7 +2,6 @@
 
 use hyper::StatusCode;
 use patchswarm_runtime::service::{TicketReply, TicketRequest, WaitReport};
-use patchswarm_runtime::unix_ms;
 use patchswarm_trust::{ChannelFile, GameGrant};
 use serde_json::{Value, json};
 
@@ -30,7 +29,8 @@ impl Api {
         };
         let (service, login) = (&self.service, self.service.login.as_ref().ok_or_else(no_login)?);
         let (token, TicketRequest { peer, channel }) = (bearer(request)?, body_of(request)?);
-        let player = login.check(token).await?;
+        service.check_clock()?;
+        let player = login.check(token, || service.now_ms()).await?;
         let channel = channel.strip_suffix(ChannelFile::SUFFIX).unwrap_or(&channel);
         let file = format!("{channel}{}", ChannelFile::SUFFIX);
         if !login.admits(&player, channel) {
@@ -39,21 +39,14 @@ impl Api {
                 "this account is not admitted to that channel",
             ));
         }
-        let (ledger, rules) =
-            (service.ledger()?, service.records.fresh_rules().ok_or_else(Refusal::records_down)?);
-        let (id, now_ms) = (rules.id_of(&player.account), unix_ms());
-        if rules.is_banned(&id) {
-            return Err(Refusal::forbidden(
-                "banned",
-                "this account is banned from the game's downloads; ask the studio's support",
-            ));
-        }
+        let (ledger, now_ms) = (service.ledger()?, service.now_ms());
+        let id = self.id_unless_banned(&player.account)?;
         self.accounts.check_key(&player.account).map_err(|_| Refusal::rate_limited())?;
         let (expires_ms, most) =
             (GameGrant::usual_expiry_ms(now_ms), login.settings.machines.get());
-        let account = id.clone();
+        let (account, name) = (id.clone(), player.account.clone());
         let admit = move |it: &crate::service::Service| {
-            it.records.admit((&account, &player.account), (peer, expires_ms), most.into(), now_ms)
+            it.records.admit((&account, &name), (peer, expires_ms), most.into(), now_ms)
         };
         if let Admission::FullUntil(free_ms) = self.in_the_records(admit).await? {
             let hours = free_ms.saturating_sub(now_ms).div_ceil(HOUR_MS);
@@ -62,10 +55,23 @@ impl Api {
             );
             return Err(Refusal::forbidden("too_many_machines", message));
         }
+        // The records may have taken seconds.
+        self.id_unless_banned(&player.account)?;
         Ok(json!(TicketReply {
             ticket: service.ticket(&ledger, &peer, id, Some(&file), expires_ms),
             expires_ms
         }))
+    }
+
+    fn id_unless_banned(&self, account: &str) -> Result<AccountId, Refusal> {
+        let rules = self.rules_for_tickets()?;
+        match rules.ids_of(account).iter().any(|it| rules.is_banned(it)) {
+            true => Err(Refusal::forbidden(
+                "banned",
+                "this account is banned from the game's downloads; ask the studio's support",
+            )),
+            false => Ok(rules.id_of(account)),
+        }
     }
 
     pub(super) fn wait(&self, request: &Request) -> Result<Value, Refusal> {
@@ -73,7 +79,8 @@ impl Api {
         let (service, WaitReport { peer, ticket, release, mut wait }) =
             (&self.service, body_of(request)?);
         check_signature(request, &peer)?;
-        let (ledger, now_ms) = (service.ledger()?, unix_ms());
+        let (ledger, now_ms) = (service.ledger()?, service.now_ms());
+        let release = service.counted_as(release);
         let entry = ledger
             .release(release)
             .ok_or_else(|| Refusal::bad_request("the game has no such release"))?;

@@ -1,11 +1,11 @@
 //! What seeders ask.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use hyper::StatusCode;
-use patchswarm_monitor::Bill;
-use patchswarm_runtime::unix_ms;
 use patchswarm_trust::{GameGrant, Ledger};
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
@@ -23,17 +23,19 @@ use crate::refusal::Refusal;
 const CALL_MAX: Duration = Duration::from_secs(3);
 
 impl Api {
-    /// It goes by the last rules that were read, so a fleet outlasts an outage of the records.
+    /// A server that is not sure of the rules, or cannot tell the others, sends the seeder on. It serves on if none answers.
     pub(super) async fn heartbeat(&self, request: &Request) -> Result<Value, Refusal> {
         let (service, beat): (_, Heartbeat) = (&self.service, body_of(request)?);
         let (ledger, account) = (service.ledger()?, AccountId::of_seeder(&beat.peer));
         self.check_pass(request, &beat, &ledger)?;
-        if service.records.rules().ok_or_else(Refusal::records_down)?.is_banned(&account) {
+        if service.rules()?.is_banned(&account) {
             return Err(Refusal::forbidden("revoked", "the studio has revoked this seeder"));
+        } else if service.own.urls.len() > 1 && lock(&service.state).is_unshared {
+            return Err(Refusal::records_down());
         }
         let region = parse_region(&beat.region).map_err(Refusal::bad_request)?;
         let known = lock(&service.state).own.fleet.0.get(&beat.peer).cloned();
-        let known = known.filter(|it| it.lives(unix_ms()) && it.region == region);
+        let known = known.filter(|it| it.lives(service.now_ms()) && it.region == region);
         if known.is_none() && !self.has_room_in(&region) {
             let message =
                 "a game has at most 12 regions and 65,536 seeders; join a region that is near";
@@ -48,7 +50,8 @@ impl Api {
             None => None,
         };
 
-        let (mut state, heard_ms) = (lock(&service.state), unix_ms());
+        self.bill(&beat, &ledger);
+        let (heard_ms, mut state) = (service.now_ms(), lock(&service.state));
         let every = fleet::beat(state.own.fleet.0.len());
         let Heartbeat { peer, is_leaving: has_left, bytes_per_s, capacity, has_limit, .. } = beat;
         let (address, until_ms) = (
@@ -66,31 +69,42 @@ impl Api {
             has_limit,
         };
         state.own.fleet.0.insert(peer, member);
-        for (patch, seeder_bytes) in
-            beat.sent_bytes.into_iter().filter(|it| ledger.release(it.0).is_some())
-        {
-            state.own.tally.charge(patch, Bill { seeder_bytes, ..Bill::default() }, heard_ms);
-        }
         drop(state);
+        let expires_ms = GameGrant::usual_expiry_ms(heard_ms);
         let terms = Terms {
             game: service.settings.game,
-            ticket: service.ticket(
-                &ledger,
-                &peer,
-                account,
-                None,
-                GameGrant::usual_expiry_ms(heard_ms),
-            ),
+            ticket: service.ticket(&ledger, &peer, account, None, expires_ms),
             channels: service
                 .game
-                .channels
-                .all()
+                .channel_urls()
                 .iter()
                 .map(|it| it.display().to_string())
                 .collect(),
             services: service.own.urls.clone(),
         };
-        Ok(json!(Welcome { terms, every_ms: every.as_millis() as u64, unlisted }))
+        let (bans, list) = (service.bars.digest(), beat.wants_list.then(|| self.list()).flatten());
+        Ok(json!(Welcome { terms, every_ms: every.as_millis() as u64, unlisted, bans, list }))
+    }
+
+    fn bill(&self, beat: &Heartbeat, ledger: &Ledger) {
+        let (service, now_ms) = (&self.service, self.service.now_ms());
+        let run =
+            beat.run ^ u64::from_le_bytes(*beat.peer.0.first_chunk().expect("a key has 32 bytes"));
+        let mut totals = BTreeMap::<_, u64>::new();
+        for (&patch, &bytes) in beat.sent_bytes.iter().filter(|it| *it.1 > 0) {
+            let total = totals.entry(service.counted_as(patch)).or_default();
+            *total = total.saturating_add(bytes);
+        }
+        totals.retain(|&patch, _| ledger.release(patch).is_some());
+        let tally = &mut lock(&service.state).own.tally;
+        totals.into_iter().for_each(|(patch, bytes)| tally.note_total(patch, run, bytes, now_ms));
+    }
+
+    fn list(&self) -> Option<String> {
+        let list = self.service.controls.seeders()?;
+        let kib = (list.count() * 80 + list.barred().len() * 16) / 1024;
+        self.lists.check_n(NonZeroU32::MIN.saturating_add(kib as u32)).ok()?.ok()?;
+        Some(hex::encode(list.to_bytes()))
     }
 
     fn check_pass(
@@ -109,7 +123,7 @@ impl Api {
                 let is_enrolled = |it: GameGrant| {
                     it.is_seeder
                         && it.account == AccountId::of_seeder(&beat.peer).0
-                        && it.expires_ms > Some(unix_ms())
+                        && it.expires_ms > Some(self.service.now_ms())
                 };
                 if !grant.is_some_and(is_enrolled) {
                     self.limit(request)?;
@@ -124,7 +138,7 @@ impl Api {
     }
 
     fn has_room_in(&self, region: &str) -> bool {
-        let (state, now_ms) = (lock(&self.service.state), unix_ms());
+        let (now_ms, state) = (self.service.now_ms(), lock(&self.service.state));
         [&state.own, &state.others].iter().all(|it| it.fleet.has_room_in(region, now_ms))
     }
 }

@@ -4,7 +4,7 @@ mod tls;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -154,9 +154,15 @@ async fn read(
     // The proxy's own entry is the last.
     let forwarded =
         head.headers.get_all("x-forwarded-for").iter().next_back().filter(|_| is_proxied);
-    let forwarded = forwarded
-        .and_then(|it| it.to_str().ok()?.rsplit(',').next()?.trim().parse::<IpAddr>().ok());
+    let forwarded = forwarded.and_then(|it| last_forwarded(it.to_str().ok()?));
     Ok(Request { caller: forwarded.map_or(from, |it| it.to_canonical()), head, body })
+}
+
+/// Some proxies add the caller's port, or brackets.
+fn last_forwarded(header: &str) -> Option<IpAddr> {
+    let entry = header.rsplit(',').next()?.trim();
+    let with_port = entry.parse::<SocketAddr>().map(|it| it.ip());
+    with_port.or_else(|_| entry.trim_matches(['[', ']']).parse()).ok()
 }
 
 fn response_to(answer: Result<Value, Refusal>) -> Response<Full<Bytes>> {
@@ -197,6 +203,25 @@ impl Drop for Place {
         let mut all = lock(&self.counts);
         if *all.entry(self.host).and_modify(|it| *it -= 1).or_default() == 0 {
             all.remove(&self.host);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proxy_may_name_the_caller_with_its_port() {
+        for (header, caller) in [
+            ("10.0.0.1, 192.0.2.7", "192.0.2.7"),
+            ("10.0.0.1,192.0.2.7:50123", "192.0.2.7"),
+            ("2001:db8::7", "2001:db8::7"),
+            ("[2001:db8::7]", "2001:db8::7"),
+            ("[2001:db8::7]:50123", "2001:db8::7"),
+            ("192.0.2.7, unknown", ""),
+        ] {
+            assert_eq!(last_forwarded(header), caller.parse().ok());
         }
     }
 }

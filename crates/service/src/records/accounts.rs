@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use patchswarm_trust::PeerId;
 use serde::{Deserialize, Serialize};
 
-use super::{AccountId, Records, decode};
+use super::{AccountId, Order, Records, decode};
 use crate::Error;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -16,6 +16,9 @@ struct Account {
     name: String,
     /// Each key, and the Unix time in milliseconds at which its last ticket expires and its place is free.
     machines: BTreeMap<PeerId, u64>,
+    /// The last unban that has freed them.
+    #[serde(default)]
+    freed_by: Order,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -34,7 +37,7 @@ impl Records {
         machines_max: usize,
         now_ms: u64,
     ) -> Result<Admission, Error> {
-        self.change_machines((id, name), |machines| {
+        self.change_account((id, name), false, |Account { machines, .. }| {
             machines.retain(|_, until_ms| *until_ms > now_ms);
             if machines.len() >= machines_max && !machines.contains_key(&machine) {
                 return Admission::FullUntil(machines.values().copied().min().unwrap_or(now_ms));
@@ -45,32 +48,49 @@ impl Records {
         })
     }
 
-    /// Frees every place of an account, and says how many were taken.
-    pub(crate) fn forget_machines(&self, account: (&AccountId, &str)) -> Result<usize, Error> {
-        self.change_machines(account, |machines| std::mem::take(machines).len())
+    /// Frees every place of an account, once for each order, and says how many were taken. It replaces a damaged file.
+    pub(crate) fn forget_machines(
+        &self,
+        account: (&AccountId, &str),
+        order: Order,
+    ) -> Result<usize, Error> {
+        self.change_account(account, true, |Account { machines, freed_by, .. }| {
+            let is_new = std::mem::replace(freed_by, order.max(*freed_by)) < order;
+            if is_new { std::mem::take(machines).len() } else { 0 }
+        })
     }
 
     /// So that the list of bans can name an account that has never asked for a ticket.
     pub(crate) fn note_name(&self, account: (&AccountId, &str)) -> Result<(), Error> {
-        self.change_machines(account, |_| ())
+        self.change_account(account, false, |_| ())
     }
 
+    pub(crate) fn has_account(&self, id: &AccountId) -> Result<bool, Error> {
+        Ok(self.store()?.read_versioned(&file_of(id))?.is_some())
+    }
+
+    /// `None` also if its file is damaged.
     pub(crate) fn name_of(&self, id: &AccountId) -> Result<Option<String>, Error> {
-        let (file, name_in) = (file_of(id), |it: Account| it.name);
-        let stored = self.store.read_versioned(&file)?;
-        stored.map(|it| decode(&file, &it.bytes).map(name_in)).transpose()
+        let file = file_of(id);
+        let stored = self.store()?.read_versioned(&file)?;
+        Ok(stored.and_then(|it| decode::<Account>(&file, &it.bytes).ok()).map(|it| it.name))
     }
 
-    fn change_machines<T>(
+    fn change_account<T>(
         &self,
         (id, name): (&AccountId, &str),
-        mut change: impl FnMut(&mut BTreeMap<PeerId, u64>) -> T,
+        replaces_damage: bool,
+        mut change: impl FnMut(&mut Account) -> T,
     ) -> Result<T, Error> {
-        let changed = self.change(&file_of(id), |found| {
-            let mut account =
-                found.unwrap_or_else(|| Account { name: name.into(), machines: BTreeMap::new() });
-            let outcome = change(&mut account.machines);
-            (account, outcome)
+        let file = file_of(id);
+        let changed = self.change(&file, |stored| {
+            let found =
+                stored.map(|it| decode(&file, it)).filter(|it| it.is_ok() || !replaces_damage);
+            let new =
+                || Account { name: name.into(), machines: BTreeMap::new(), freed_by: Order(0) };
+            let mut account = found.transpose()?.unwrap_or_else(new);
+            let outcome = change(&mut account);
+            Ok((account, outcome))
         });
         changed.map(|(.., outcome)| outcome)
     }

@@ -2,30 +2,41 @@
 //!
 //! | file | what it holds |
 //! | --- | --- |
+//! | `patchswarm-records` | nothing; it tells lost rules from a share that is not mounted |
 //! | `rules` | bans, revoked seeders and the least speed, which every server reads each second |
 //! | `accounts/ID` | one account's machines |
 //! | `servers/KEY` | the seeders and the waits that one server has heard of |
+//!
+//! A server merges all the rules that it ever reads, keeps them on its own disk too, and writes back what the store lacks.
+//! It never begins them.
 
 mod accounts;
+mod first_rules;
 mod rules;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::files::{self, Readers};
-use patchswarm_store::{Polled, Store, Version};
-use serde::Serialize;
+use patchswarm_store::{Address, Polled, S3Settings, ServiceSettings, Store, Version};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 pub(crate) use self::accounts::Admission;
-pub(crate) use self::rules::{AccountId, Rules};
+use self::first_rules::FirstRules;
+pub(crate) use self::rules::{AccountId, Order, Rules};
+use crate::note::Note;
 use crate::{Error, lock};
 
-const RULES: &str = "rules";
+const RULES: &str = ServiceSettings::RULES;
 
 /// No ticket is given on rules that were read longer ago, so a ban holds at every server within this time.
 const RULES_LIFE: Duration = Duration::from_secs(5);
+
+/// A server whose rules may be old leaves lost ones to the others for so long, before it writes its own back.
+const OTHERS_FIRST: Duration = Duration::from_secs(10);
 
 /// One of all who race for a file wins each round.
 const SWAPS_MAX: u32 = 32;
@@ -34,48 +45,111 @@ const SWAPS_MAX: u32 = 32;
 const RECORD_LEN_MAX: usize = 60 << 20;
 
 pub(crate) struct Records {
-    pub(crate) store: Store,
-    /// Holds the rules' salt, so that accounts keep their ids, and proofs ban them again, if the rules are lost.
-    salt_note: PathBuf,
-    held: Mutex<Option<Held>>,
+    address: Address,
+    s3: S3Settings,
+    store: OnceLock<Store>,
+    /// The held rules, on this server's disk.
+    pub(crate) copy: Note,
+    held: Mutex<Held>,
+    is_marked: AtomicBool,
+    /// The files whose last write here has failed. They may show it, and yet lose it in a power cut.
+    unsynced: Mutex<BTreeSet<String>>,
 }
 
-#[derive(Clone)]
+#[derive(Default)]
 struct Held {
-    rules: Arc<Rules>,
-    version: Version,
-    /// The store had these rules at some moment after this.
+    /// All that this server has ever read, merged.
+    rules: Option<Arc<Rules>>,
+    /// Whether that includes the disk's copy.
+    has_recalled: bool,
+    seen: Option<Seen>,
+}
+
+/// What the store had at some moment after `asked_at`.
+struct Seen {
     asked_at: Instant,
+    found: Found,
+}
+
+enum Found {
+    Rules { version: Version, is_behind: bool },
+    Lost { restore_at: Instant },
 }
 
 impl Records {
-    pub(crate) fn new(store: Store, salt_note: PathBuf) -> Self {
-        Self { store, salt_note, held: Mutex::default() }
+    /// Fails for a bucket's settings, but waits for a folder.
+    pub(crate) fn new(address: Address, s3: S3Settings, copy: PathBuf) -> Result<Self, Error> {
+        let (store, held, is_marked, unsynced) = Default::default();
+        let records = Self { address, s3, store, copy: Note::new(copy), held, is_marked, unsynced };
+        if let Address::Bucket { .. } = records.address {
+            records.store()?;
+        }
+        Ok(records)
     }
 
-    /// The last rules that were read in this run.
+    pub(crate) fn store(&self) -> Result<&Store, Error> {
+        if let Some(store) = self.store.get() {
+            return Ok(store);
+        }
+        let store = Store::at(&self.address, &self.s3).map_err(|it| self.explain(it))?;
+        Ok(self.store.get_or_init(|| store))
+    }
+
+    /// All that is known, which may be out of date.
     pub(crate) fn rules(&self) -> Option<Arc<Rules>> {
-        lock(&self.held).as_ref().map(|it| it.rules.clone())
+        lock(&self.held).rules.clone()
     }
 
-    /// The same, unless they may be out of date.
+    /// The same, if the store has just been seen to have nothing more.
     pub(crate) fn fresh_rules(&self) -> Option<Arc<Rules>> {
         let held = lock(&self.held);
-        held.as_ref().filter(|it| it.asked_at.elapsed() < RULES_LIFE).map(|it| it.rules.clone())
+        held.rules.clone().filter(|_| held.is_fresh())
     }
 
-    /// Reads the rules, or begins them in a store that has none.
+    /// Never writes, so no write that hangs makes the rules stale.
     pub(crate) fn read_rules(&self) -> Result<(), Error> {
-        let (held, asked_at) = (lock(&self.held).clone(), Instant::now());
-        match (self.store.read_if_changed(RULES, held.as_ref().map(|it| &it.version))?, held) {
-            (Polled::Changed(stored), _) => {
-                self.hold(decode(RULES, &stored.bytes)?, stored.version, asked_at)
+        self.recall()?;
+        let known = match &lock(&self.held).seen {
+            Some(Seen { found: Found::Rules { version, .. }, .. }) => Some(version.clone()),
+            _ => None,
+        };
+        let asked_at = Instant::now();
+        let polled = match self.store()?.read_if_changed(RULES, known.as_ref()) {
+            Err(patchswarm_store::Error::NoFolder(_)) => Polled::Missing,
+            polled => polled?,
+        };
+        match polled {
+            Polled::Changed(stored) => {
+                self.hold(rules_in(&stored.bytes)?, stored.version, asked_at)
             }
-            (Polled::Unchanged, Some(held)) => self.hold(held.rules, held.version, asked_at),
-            _ => {
-                self.store.check_swap()?;
-                self.change_rules(|_| ())?;
+            Polled::Unchanged => {
+                let mut held = lock(&self.held);
+                let is_it = |it: &&mut Seen| matches!(&it.found, Found::Rules { version, .. } if known.as_ref() == Some(version));
+                held.seen
+                    .iter_mut()
+                    .filter(is_it)
+                    .for_each(|it| it.asked_at = it.asked_at.max(asked_at));
             }
+            Polled::Missing => {
+                lock(&self.held).note_loss(asked_at);
+                return Err(self.absence());
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the store what it lacks of the held rules.
+    pub(crate) fn write_back(&self) -> Result<(), Error> {
+        let held = lock(&self.held);
+        let (is_fresh, is_due) = (held.is_fresh(), held.is_ahead());
+        drop(held);
+        if is_due {
+            self.change_rules(|_| ())?;
+            tracing::warn!("the records' rules were lost or had gone back, and are written again");
+        } else if is_fresh && !self.is_marked.load(Ordering::Relaxed) {
+            // A backup of the rules alone has been restored, or these records are older than marks.
+            ServiceSettings::mark(self.store()?)?;
+            self.is_marked.store(true, Ordering::Relaxed);
         }
         Ok(())
     }
@@ -85,50 +159,89 @@ impl Records {
         &self,
         mut change: impl FnMut(&mut Rules) -> T,
     ) -> Result<T, Error> {
+        self.recall()?;
         let asked_at = Instant::now();
-        let (rules, version, outcome) = self.change(RULES, |found: Option<Rules>| {
-            let held = || self.rules().as_deref().cloned();
-            let mut rules = found.or_else(held).unwrap_or_else(|| Rules::new(self.noted_salt()));
+        let (rules, version, outcome) = self.change(RULES, |stored| {
+            let mut rules = match (stored, self.rules()) {
+                (Some(bytes), held) => {
+                    let mut rules = rules_in(bytes)?;
+                    held.inspect(|it| rules.merge(it));
+                    rules
+                }
+                (None, Some(held)) if self.may_restore()? => Rules::clone(&held),
+                (None, _) => return Err(self.absence()),
+            };
             let outcome = change(&mut rules);
-            (rules, outcome)
+            Ok((rules, outcome))
         })?;
-        self.hold(Arc::new(rules), version, asked_at);
+        self.hold(rules, version, asked_at);
         Ok(outcome)
     }
 
-    fn hold(&self, rules: Arc<Rules>, version: Version, asked_at: Instant) {
-        if self.rules().is_none_or(|it| it.salt != rules.salt)
-            && self.noted_salt() != Some(rules.salt)
-        {
-            let noted = files::write_durably(&self.salt_note, &rules.salt, Readers::OwnerOnly);
-            noted
-                .inspect_err(|error| tracing::warn!(%error, "the records' salt has no copy here"))
-                .ok();
-        }
-        let mut held = lock(&self.held);
-        if held.as_ref().is_none_or(|it| it.asked_at <= asked_at) {
-            *held = Some(Held { rules, version, asked_at });
+    fn may_restore(&self) -> Result<bool, Error> {
+        let is_due = lock(&self.held).is_ahead();
+        Ok(is_due && self.store()?.read_versioned(ServiceSettings::MARK)?.is_some())
+    }
+
+    /// The store's own words would blame the game's store.
+    fn explain(&self, error: patchswarm_store::Error) -> Error {
+        if matches!(error, patchswarm_store::Error::NoFolder(_)) {
+            self.absence()
+        } else {
+            error.into()
         }
     }
 
-    fn noted_salt(&self) -> Option<[u8; 32]> {
-        files::read_small(&self.salt_note).ok()?.try_into().ok()
+    fn absence(&self) -> Error {
+        Error::NoRecords(self.address.to_string())
     }
 
-    /// Reads a file, and swaps in what `change` makes of it, unless that is the same.
-    fn change<R: Serialize + DeserializeOwned, T>(
+    /// Fails while the disk's copy cannot be read, since it may be the only one with a ban.
+    fn recall(&self) -> Result<(), Error> {
+        if !lock(&self.held).has_recalled {
+            let warn = |error: &Error| tracing::warn!(%error, "this server's copy of the rules is replaced");
+            let copy = self.copy.read()?.and_then(|it| rules_in(&it).inspect_err(warn).ok());
+            let mut held = lock(&self.held);
+            if !std::mem::replace(&mut held.has_recalled, true) {
+                held.rules = copy.map(Arc::new);
+            }
+        }
+        Ok(())
+    }
+
+    fn hold(&self, stored: Rules, version: Version, asked_at: Instant) {
+        let (mut merged, mut held) = (stored.clone(), lock(&self.held));
+        held.rules.iter().for_each(|it| merged.merge(it));
+        let found = Found::Rules { version, is_behind: merged != stored };
+        if held.rules.as_deref() != Some(&merged) {
+            self.copy.set(serde_json::to_vec(&merged).expect("rules are plain data"));
+            held.rules = Some(Arc::new(merged));
+        }
+        if held.seen.as_ref().is_none_or(|it| it.asked_at <= asked_at) {
+            held.seen = Some(Seen { asked_at, found });
+        }
+    }
+
+    /// Reads a file, and swaps in what `change` makes of it, unless the store is known to have that.
+    fn change<R: Serialize, T>(
         &self,
         name: &str,
-        mut change: impl FnMut(Option<R>) -> (R, T),
+        mut change: impl FnMut(Option<&[u8]>) -> Result<(R, T), Error>,
     ) -> Result<(R, Version, T), Error> {
+        let store = self.store()?;
         for round in 0..SWAPS_MAX {
-            let stored = self.store.read_versioned(name)?;
-            let found = stored.as_ref().map(|it| decode(name, &it.bytes)).transpose()?;
-            let (record, outcome) = change(found);
+            let stored = store.read_versioned(name)?;
+            let (record, outcome) = change(stored.as_ref().map(|it| &it.bytes[..]))?;
             let bytes = encode(name, &record)?;
             let version = match stored {
-                Some(stored) if stored.bytes == bytes => Some(stored.version),
-                stored => self.store.swap(name, stored.as_ref().map(|it| &it.version), bytes)?,
+                Some(it) if it.bytes == bytes && !lock(&self.unsynced).contains(name) => {
+                    Some(it.version)
+                }
+                stored => {
+                    lock(&self.unsynced).insert(name.into());
+                    let version = store.swap(name, stored.as_ref().map(|it| &it.version), bytes)?;
+                    version.inspect(|_| _ = lock(&self.unsynced).remove(name))
+                }
             };
             if let Some(version) = version {
                 return Ok((record, version, outcome));
@@ -137,6 +250,47 @@ impl Records {
         }
         Err(Error::Contended(name.into()))
     }
+}
+
+impl Held {
+    fn is_fresh(&self) -> bool {
+        let is_fresh = |it: &Seen| {
+            matches!(it.found, Found::Rules { .. }) && it.asked_at.elapsed() < RULES_LIFE
+        };
+        self.seen.as_ref().is_some_and(is_fresh)
+    }
+
+    /// Whether this server has something that it should write back.
+    fn is_ahead(&self) -> bool {
+        self.seen.as_ref().is_some_and(|it| match it.found {
+            Found::Rules { is_behind, .. } => is_behind,
+            Found::Lost { restore_at } => self.rules.is_some() && restore_at <= Instant::now(),
+        })
+    }
+
+    fn note_loss(&mut self, asked_at: Instant) {
+        let restore_at = match &self.seen {
+            Some(seen) if seen.asked_at > asked_at => return,
+            Some(Seen { found: Found::Lost { restore_at }, .. }) => *restore_at,
+            _ if self.is_fresh() => asked_at,
+            _ => asked_at + OTHERS_FIRST,
+        };
+        self.seen = Some(Seen { asked_at, found: Found::Lost { restore_at } });
+    }
+}
+
+fn rules_in(bytes: &[u8]) -> Result<Rules, Error> {
+    #[derive(Deserialize)]
+    struct Head {
+        version: Option<u32>,
+    }
+    let rules = match decode::<Head>(RULES, bytes)?.version {
+        None => decode::<FirstRules>(RULES, bytes)?.into(),
+        Some(_) => decode::<Rules>(RULES, bytes)?,
+    };
+    let reason = format!("it is of version {}, with {} salts", rules.version, rules.salts.len());
+    let is_sound = rules.version == Rules::VERSION && !rules.salts.is_empty();
+    is_sound.then_some(rules).ok_or(Error::DamagedRecord { name: RULES.into(), reason })
 }
 
 pub(crate) fn encode(name: &str, record: &impl Serialize) -> Result<Vec<u8>, Error> {
@@ -151,72 +305,4 @@ pub(crate) fn decode<R: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<R,
 }
 
 #[cfg(test)]
-mod tests {
-    use std::path::Path;
-
-    use patchswarm_store::{Address, S3Settings};
-    use patchswarm_trust::PeerId;
-
-    use super::*;
-
-    fn server(folder: &Path, disk: &str) -> Records {
-        let store = Store::create(&Address::Folder(folder.join("records")), &S3Settings::default());
-        let records = Records::new(store.unwrap(), folder.join(disk));
-        records.read_rules().unwrap();
-        records
-    }
-
-    #[test]
-    fn racing_servers_give_an_account_no_more_than_its_machines() {
-        let folder = tempfile::tempdir().unwrap();
-        let servers = ["a", "b"].map(|it| server(folder.path(), it));
-        let id = servers[0].rules().unwrap().id_of("ann");
-        assert_eq!(servers[1].rules().unwrap().id_of("ann"), id);
-        let ask = |machine: u8, now_ms| {
-            let server = &servers[usize::from(machine % 2)];
-            server.admit((&id, "ann"), (PeerId([machine; 32]), now_ms + 100), 3, now_ms).unwrap()
-        };
-        let answers = std::thread::scope(|scope| {
-            Vec::from_iter((0..8).map(|it| scope.spawn(move || ask(it, 0))))
-                .into_iter()
-                .map(|it| it.join().unwrap())
-                .collect::<Vec<_>>()
-        });
-        let (inside, outside): (Vec<u8>, Vec<u8>) =
-            (0..8).partition(|&it| answers[usize::from(it)] == Admission::Given);
-        assert_eq!(inside.len(), 3);
-        assert_eq!(
-            [ask(inside[0], 50), ask(outside[0], 50)],
-            [Admission::Given, Admission::FullUntil(100)]
-        );
-        assert_eq!(
-            [0, 1, 2].map(|it| ask(outside[it], 100)),
-            [Admission::Given, Admission::Given, Admission::FullUntil(150)]
-        );
-    }
-
-    #[test]
-    fn a_ban_outlasts_a_server_and_the_loss_of_the_rules() {
-        let folder = tempfile::tempdir().unwrap();
-        let first = server(folder.path(), "a");
-        let id = first.rules().unwrap().id_of("ann");
-        first.change_rules(|it| it.ban(&id, Some((PeerId([1; 32]), None)), 5)).unwrap();
-        assert!(server(folder.path(), "b").fresh_rules().unwrap().is_banned(&id));
-
-        let lose_them = || std::fs::remove_file(folder.path().join("records/rules")).unwrap();
-        lose_them();
-        first.read_rules().unwrap();
-        assert!(server(folder.path(), "b").rules().unwrap().is_banned(&id));
-        lose_them();
-        assert_eq!(server(folder.path(), "b").rules().unwrap().id_of("ann"), id);
-    }
-
-    #[test]
-    fn damaged_rules_are_neither_used_nor_replaced() {
-        let folder = tempfile::tempdir().unwrap();
-        let (records, path) = (server(folder.path(), "a"), folder.path().join("records/rules"));
-        std::fs::write(&path, "{").unwrap();
-        assert!(records.read_rules().is_err() && records.change_rules(|_| ()).is_err());
-        assert_eq!(std::fs::read(path).unwrap(), b"{");
-    }
-}
+mod tests;

@@ -151,7 +151,7 @@ impl Settings {
 }
 
 /// The absolute path, with no `..`. The folder need not exist on this machine.
-fn plain(path: &Path) -> PathBuf {
+pub(crate) fn plain(path: &Path) -> PathBuf {
     let mut plain = PathBuf::new();
     for part in std::path::absolute(path).unwrap_or_else(|_| path.into()).components() {
         match part {

@@ -125,6 +125,7 @@ pub fn init(init: &Init) -> Result<Initialised, Error> {
     // Commands that are given only a manifest and this key learn from this copy where the store is.
     let beside_the_key = key_copy_in(&folder_of(&init.publisher_key), ledger.game());
     files::write_durably(beside_the_key, &ledger.to_bytes(), Readers::Anyone)?;
+    settings.begin_records()?;
     let tokens = init.prepare_the_service()?;
     files::create_folder(folder_of(&init.config))?;
     files::write_new(&init.config, settings.to_text().as_bytes(), Readers::Anyone)?;
@@ -160,6 +161,10 @@ pub(crate) fn repair(
     let (settings, request) = (store.settings.clone(), Request::new(signer, Delivery::AtOnce));
     let (ledger, reader) = (store.ledger()?, store.reopened());
     let known = ledger.keys().store.clone().and_then(|it| it.direct);
+    // The settings have been given a service since `init`.
+    if ledger.keys().store.as_ref().is_some_and(|it| it.services.is_empty()) {
+        settings.begin_records()?;
+    }
     if settings.direct != known {
         store.test_direct()?;
     }
@@ -271,11 +276,10 @@ impl Init {
         }
     }
 
-    /// Makes the folder of the records, and the tokens that are missing. Returns the tokens' files.
+    /// Makes the tokens that are missing. Returns the tokens' files.
     fn prepare_the_service(&self) -> Result<Vec<PathBuf>, Error> {
-        let Some(service) = &self.service else { return Ok(Vec::new()) };
-        if let Address::Folder(records) = &service.records {
-            files::create_folder(records)?;
+        if self.service.is_none() {
+            return Ok(Vec::new());
         }
         let paths = ServiceSettings::TOKEN_FILES.map(|it| folder_of(&self.publisher_key).join(it));
         for path in &paths {
