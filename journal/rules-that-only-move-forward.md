@@ -37,4 +37,4 @@ A caller of the API that takes no number first is numbered on arrival.
 
 ## How it is checked
 
-`tools/month/history.py` plays a seeded history at two real servers, with kills, wipes, pauses, cuts, late requests, restored and deleted rules, and clocks up to an hour off. `history_check.py` judges the answers from what callers saw. HISTORY_RESULTS
+`tools/month/history.py` plays a seeded history at two real servers, with kills, wipes, pauses, cuts, late requests, restored and deleted rules, and clocks up to an hour off. `history_check.py` judges the answers from what callers saw.

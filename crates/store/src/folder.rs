@@ -11,7 +11,7 @@ use bytes::Bytes;
 use patchswarm_runtime::Code;
 use patchswarm_runtime::files::{self, FileContext, Readers};
 
-use crate::{Backend, Error, FILE_LEN_MAX, Polled, Store, Stored, Version};
+use crate::{Backend, Error, FILE_LEN_MAX, Polled, ServiceSettings, Store, Stored, Version};
 
 /// Tells a store from the empty mount point of a share that has gone. Only [`Folder::create`] writes it.
 const MARKER: &str = "patchswarm.marker";
@@ -21,7 +21,14 @@ const MARKER_TEXT: &str = "This folder is a patchswarm store. Keep this file wit
 const EARLIER_LOCK: &str = ".lock";
 
 /// Any of these shows that the store is there. The last ones are for such an earlier store that was restored in part.
-const SIGNS: [&str; 5] = [MARKER, EARLIER_LOCK, Store::LEDGER, "objects.statement", "rules"];
+const SIGNS: [&str; 6] = [
+    MARKER,
+    EARLIER_LOCK,
+    Store::LEDGER,
+    "objects.statement",
+    ServiceSettings::RULES,
+    ServiceSettings::MARK,
+];
 
 /// A failed sync may have dropped the write for good, so the file is written anew, this many times at most.
 const REWRITES_MAX: usize = 2;
