@@ -146,8 +146,10 @@ impl Board {
                 if status.totals.keys_disclosed > before {
                     self.disclosed_at = Some(now);
                 }
-                // An amnesty or a lapse has deleted proofs.
-                if self.status.is_some_and(|it| status.detail.expelled < it.0.detail.expelled) {
+                // An amnesty or a lapse has voided proofs. A slow disk may have their files for a while yet.
+                if (status.detail.expelled as usize) < self.expulsions.len()
+                    || self.status.is_some_and(|it| status.detail.expelled < it.0.detail.expelled)
+                {
                     self.expulsions.retain(|_, it| it.proof.exists());
                 }
                 let most = self.lacking.filter(|it| it.0 >= status.done_bytes);
@@ -313,6 +315,18 @@ impl Board {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_voided_proof_leaves_the_list_however_late_its_file_is_deleted() {
+        let (now, folder) = (Instant::now(), tempfile::tempdir().unwrap());
+        let (mut board, proof) = (Board::example(Role::Origin, now), folder.path().join("proof"));
+        std::fs::write(&proof, []).unwrap();
+        board.list(PeerId([1; 32]), &proof);
+        board.observe(&Report::Progress(Status::default()), now);
+        std::fs::remove_file(proof).unwrap();
+        board.observe(&Report::Progress(Status::default()), now);
+        assert!(board.expulsions.is_empty());
+    }
 
     #[test]
     fn the_peers_of_one_release_are_counted_together() {
