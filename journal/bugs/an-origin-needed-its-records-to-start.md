@@ -8,7 +8,7 @@ Found as new. Severity S3. Mended.
 
 **Cause.** The folder was opened once, at the start.
 
-**Fix.** It is opened when it is first there.
+**Fix.** A store's folder is looked for at each use, and only the service waits for it.
 
 **Test.** The scene `failing_records` in `tools/month/service_faults.py`.
 

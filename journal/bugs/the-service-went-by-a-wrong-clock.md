@@ -8,8 +8,8 @@ Found as new. Severity S1. Mended.
 
 **Cause.** The service read the machine's clock.
 
-**Fix.** It takes the origin's checked time, for tokens, tickets and leases. A token that is early by less than a day gets 503, since another server or a later try may take it.
+**Fix.** It takes the origin's checked time, for tokens, tickets and leases. With no origin beside it, it asks the time servers itself. A token that is early by less than a day gets 503, since another server or a later try may take it.
 
 **Test.** The scene `a_wrong_clock` in `tools/month/service_faults.py`. `times_are_judged_by_the_given_clock_and_a_number_names_an_account` in `crates/service/src/login/tests.rs`.
 
-**Cost.** With time servers, tickets wait for about 3 s after a start. A service with no origin beside it still has only its machine's clock.
+**Cost.** With time servers, tickets wait for about 3 s after a start.

@@ -207,7 +207,6 @@ def a_wrong_clock() -> None:
         threading.Thread(target=tell_the_time, args=[port], daemon=True).start()
     game = Small(options=" ".join(f"--time-server ntp://127.0.0.1:{it}" for it in range(12300, 12303)))
     game.push("1")
-    game.start(environment=with_clock(-7200))
     now = int(time.time())
 
     def is_refused() -> bool:
@@ -215,8 +214,12 @@ def a_wrong_clock() -> None:
         check(answer != "given", "an expired token has got a ticket")
         return answer == "token_expired"
 
-    until(is_refused, "the refusal of an expired token", pause_s=0.1)
-    check(game.ticket("bob", nbf=now) == "given", "a fresh token is refused")
+    for role in ["--key keys/origin-0.key --state origin", "--keys keys --state service"]:
+        server = Process(f"env {with_clock(-7200)} patchswarm serve {role} --no-http")
+        until(is_refused, "the refusal of an expired token", pause_s=0.1)
+        game.wait_for_health()
+        check(game.ticket("bob", nbf=now) == "given", "a fresh token is refused")
+        server.stop()
 
 
 def over_ipv6() -> None:
@@ -268,6 +271,22 @@ def a_stuck_folder() -> None:
     check("not_deleted" not in game.warnings(), "the warning stays")
 
 
+def a_withdrawn_beta() -> None:
+    """Its channel still names it when another origin's key is revoked."""
+    game = Small(2)
+    game.push("1")
+    beta = game.push("2", "beta")
+    first, second = [game.serve(it) for it in range(2)]
+    first.expect("started", patch=beta)
+    run("withdraw 2 --reason bad")
+    line = f"revoke {second.expect('started')['peer']}"
+    run(line, 7)
+    second.stop()
+    game.start(1)
+    until(lambda: start(line).child.wait() == 0, "the end of the revocation", pause_s=0.5)
+    first.expect("started", patch=game.push("3"))
+
+
 OF_RECORDS = [stored_records, failing_records, public_records, a_hung_write]
 OF_BANS = [bans_without_the_cdn, a_cut_off_origin, a_former_keys_ledger]
-SCENES = {it.__name__: it for it in [*OF_RECORDS, *OF_BANS, a_wrong_clock, over_ipv6, figures, a_stuck_folder]}
+SCENES = {it.__name__: it for it in [*OF_RECORDS, *OF_BANS, a_wrong_clock, over_ipv6, figures, a_stuck_folder, a_withdrawn_beta]}

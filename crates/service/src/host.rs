@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -18,6 +18,7 @@ use url::{Host as UrlHost, Url};
 
 use crate::api::{AT_THE_RECORDS_MAX, Api};
 use crate::bars::Bars;
+use crate::clock::Clock;
 use crate::duties::{self, Sharing};
 use crate::http::{self, Certificate, Tls};
 use crate::login::Login;
@@ -47,7 +48,7 @@ pub(crate) struct Config {
     pub(crate) keys: PathBuf,
     /// The key of the origin beside it, if there is one.
     pub(crate) origin: Option<PeerId>,
-    /// Whether that origin has time servers.
+    /// Whether that origin, or else the game, has time servers.
     pub(crate) checks_clock: bool,
     /// Whoever runs the host has its ledger kept.
     pub(crate) game: NamedGame,
@@ -138,6 +139,12 @@ impl Running {
                 login.keep_reading().await;
             }
         });
+        if config.origin.is_none() && config.checks_clock {
+            patchswarm_runtime::check_time_servers(&service.settings.time_servers)?;
+            let asker = service.clone();
+            runtime
+                .spawn(async move { asker.clock.keep_asking(&asker.settings.time_servers).await });
+        }
         let noting = service.clone();
         repeat("tidy", controls, move || {
             api.tidy();
@@ -158,7 +165,6 @@ impl Config {
             .read()
             .inspect_err(|error| tracing::warn!(%error, "players may be counted twice"));
         let roll = Roll::from_bytes(&roll.ok().flatten().unwrap_or_default());
-        let began_at = Instant::now();
         Ok(Service {
             settings: settings.clone(),
             own: own.clone(),
@@ -167,17 +173,13 @@ impl Config {
             game: self.game.clone(),
             bars: Bars::recall(folder, controls),
             roll_note,
-            records: Records::new(
-                records,
-                settings.s3.clone(),
-                folder.join(ServiceSettings::RULES),
-            )?,
+            records: Records::new(&records, &settings.s3, folder.join(ServiceSettings::RULES))?,
             login: settings.login.clone().map(|it| Login::new(it, settings.folder())),
             monitor: self.monitor.clone(),
             controls: controls.clone(),
             state: Mutex::new(State::with(roll)),
-            began_at,
-            clock_checked_at: if self.checks_clock { OnceLock::new() } else { began_at.into() },
+            began_at: Instant::now(),
+            clock: Clock::new(self.monitor.clone(), self.checks_clock),
         })
     }
 

@@ -10,6 +10,7 @@
 //! | `http` | connections, TLS and their limits |
 //! | `api` | the answer to each request |
 //! | `login` | checks login tokens |
+//! | `clock` | the checked time |
 //! | `records` | the private store: bans, each account's machines, and what the servers tell each other |
 //! | `fleet`, `list` | the enrolled seeders, and their signed list in the game's store |
 //! | `bars` | the list by which a server's own peers turn accounts away |
@@ -21,6 +22,7 @@
 
 mod api;
 mod bars;
+mod clock;
 mod duties;
 mod error;
 mod fleet;

@@ -2,18 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use patchswarm_monitor::{Monitor, ServiceStatus, Trouble};
 use patchswarm_runtime::service::read_token;
-use patchswarm_runtime::{Controls, files, unix_ms};
+use patchswarm_runtime::{Controls, files};
 use patchswarm_server::NamedGame;
 use patchswarm_store::{ServiceSettings, Settings, kbit_of};
 use patchswarm_trust::{GameGrant, Identity, Ledger, PatchId, PeerId, SeederList, Ticket};
 use serde::{Deserialize, Serialize};
 
 use crate::bars::Bars;
+use crate::clock::Clock;
 use crate::fleet::{self, Fleet};
 use crate::login::Login;
 use crate::note::Note;
@@ -25,10 +26,6 @@ use crate::{Error, lock};
 
 /// A failure at the records is a trouble for this long, unless a later request succeeds.
 const FAILURE_LIFE: Duration = Duration::from_secs(30);
-
-/// An origin asks its time servers as its first release starts. They have answered after the first of these times. With
-/// no release after the second, the machine's clock has to do.
-const CLOCK_CHECK: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(30));
 
 /// Shorter tokens could be guessed.
 const TOKEN_LEN_MIN: usize = 16;
@@ -50,8 +47,7 @@ pub(crate) struct Service {
     pub(crate) controls: Controls,
     pub(crate) state: Mutex<State>,
     pub(crate) began_at: Instant,
-    /// From when [`Self::now_ms`] can be believed, once that is known.
-    pub(crate) clock_checked_at: OnceLock<Instant>,
+    pub(crate) clock: Clock,
 }
 
 pub(crate) struct Secrets {
@@ -142,16 +138,14 @@ impl Service {
         self.records.fresh_rules().ok_or_else(Refusal::records_down)
     }
 
-    /// The Unix time in milliseconds, by the origin's time servers if they find this machine's clock wrong.
+    /// The Unix time in milliseconds, by the time servers if they find this machine's clock wrong.
     pub(crate) fn now_ms(&self) -> u64 {
-        self.monitor.now_ms().unwrap_or_else(unix_ms)
+        self.clock.now_ms()
     }
 
     /// Fails while a wrong clock may have yet to be found out. With no release, nobody needs the time.
     pub(crate) fn check_clock(&self) -> Result<(), Refusal> {
-        let checked_at =
-            self.clock_checked_at.get().copied().unwrap_or(self.began_at + CLOCK_CHECK.1);
-        let is_checked = checked_at <= Instant::now() || self.game.channel_urls().is_empty();
+        let is_checked = self.clock.is_checked() || self.game.channel_urls().is_empty();
         let unchecked = || {
             Refusal::unavailable("clock_unchecked", "this server has yet to ask its time servers")
         };
@@ -258,9 +252,8 @@ impl Service {
 
     /// Gives the monitor the latest figures, and the origin the least speed.
     pub(crate) fn report(&self) {
-        if self.monitor.now_ms().is_some() {
-            self.clock_checked_at.get_or_init(|| Instant::now() + CLOCK_CHECK.0);
-        }
+        // This notes when the origin has started.
+        self.clock.is_checked();
         let (view, rules, configured) = (self.view(), self.records.rules(), self.configured_kbit());
         let least_kbit = rules.as_ref().map_or(configured, |it| it.least_kbit(configured));
         self.controls.set_least_speed(least_kbit);

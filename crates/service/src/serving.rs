@@ -85,10 +85,9 @@ impl Serving<'_> {
         let Hosting { settings, keys, origin, listen, certificate } = hosting;
         let key = origin.as_ref().map(|it| it.key.as_path());
         let settings = Settings::read(&settings)?;
-        let has_time_servers =
-            |it: &OriginConfig| !it.time_servers.is_empty() || !settings.time_servers.is_empty();
+        let has_its_own = origin.as_ref().is_some_and(|it| !it.time_servers.is_empty());
         let config = Config {
-            checks_clock: origin.as_ref().is_some_and(has_time_servers),
+            checks_clock: has_its_own || !settings.time_servers.is_empty(),
             game: NamedGame::new(settings.clone()),
             settings,
             keys: keys.as_deref().or(key.and_then(Path::parent)).unwrap_or(Path::new("")).into(),

@@ -10,7 +10,8 @@
 //! - Until a server has read every channel in this run, it deletes only releases that it has seen a channel drop.
 //! - A location that has given one game's channel is refused if it gives another's.
 //! - A seeder, which no command asks, crosses a fork once all its channels have.
-//! - A release with other origins' keys is served only once no other release is.
+//! - A release with other origins' keys is served only once no other release is. A withdrawn one that lists a
+//!   revoked origin gives way.
 
 mod copies;
 mod fetching;
@@ -32,9 +33,9 @@ use patchswarm_protocol::wire::{Contact, RELEASES_MAX};
 use patchswarm_runtime::{
     ChannelCopy, Code, Controls, GameKeeper, LoneDesk, SourceKind, Swarms, file_name_of, files,
 };
-use patchswarm_trust::{ChannelState, GameId, PatchId};
+use patchswarm_trust::{ChannelState, GameId, PatchId, PeerId};
 
-use self::plan::Plan;
+use self::plan::{LeftOut, Plan};
 use self::port::Port;
 use self::store::Store;
 use self::sweeping::Deleting;
@@ -77,7 +78,9 @@ struct State {
     unloadable: BTreeMap<usize, (PatchId, String)>,
     /// See [`Follower::recall_seeders`].
     seeders: Vec<Contact>,
-    /// Those that have been reported as having no room in the node.
+    /// The origins that each release's manifest lists, for as long as a channel lists the release.
+    origins: BTreeMap<PatchId, Vec<PeerId>>,
+    /// Those that have been reported as left out.
     left_out: BTreeSet<PatchId>,
     deleting: Deleting,
 }
@@ -250,7 +253,22 @@ impl Follower<'_> {
     }
 
     fn plan(&self) -> Plan {
-        Plan::of(&self.look())
+        Plan::of(&self.look(), &self.in_the_way())
+    }
+
+    /// The withdrawn releases that list a revoked origin. None is in the way until a release that stands wants the port.
+    fn in_the_way(&self) -> BTreeSet<PatchId> {
+        let state = self.state();
+        let memories = Vec::from_iter(state.channels.values().map(|it| it.keeper.memory()));
+        let is_withdrawn =
+            |patch: PatchId| memories.iter().any(|it| it.withdrawal(patch).is_some());
+        let is_revoked = |&key: &PeerId| memories.iter().any(|it| it.is_revoked(key));
+        let is_wanted = !state.origins.keys().all(|&it| is_withdrawn(it));
+        let old = state
+            .origins
+            .iter()
+            .filter(|it| is_wanted && is_withdrawn(*it.0) && it.1.iter().any(is_revoked));
+        old.map(|it| *it.0).collect()
     }
 
     /// The channels as they are now. Those of one game are all from one ledger.
@@ -265,16 +283,23 @@ impl Follower<'_> {
         self.channels().into_iter().filter_map(state_of).collect()
     }
 
-    /// Tells the monitor and the owner of each release that has no room, once it has ended.
+    /// Tells the monitor and the owner of each release that is left out, once it has ended.
     fn report_the_left_out(&self, plan: &Plan, running: &BTreeSet<PatchId>) {
-        let (server, now) = (self.server, &plan.left_out - running);
+        let (server, now) =
+            (self.server, &BTreeSet::from_iter(plan.left_out.keys().copied()) - running);
         let before = std::mem::replace(&mut self.state().left_out, now.clone());
         (&(&before - &now) - running).into_iter().for_each(|it| server.monitor.forget(it));
         for &patch in now.difference(&before) {
-            let message = &format!(
-                "a server carries at most {RELEASES_MAX} releases of a game, and its channels list more; promote with a \
-                 lower --earlier"
-            );
+            let message = &match plan.left_out[&patch] {
+                LeftOut::NoRoom => format!(
+                    "a server carries at most {RELEASES_MAX} releases of a game, and its channels list more; promote \
+                     with a lower --earlier"
+                ),
+                LeftOut::InTheWay => {
+                    "it is withdrawn, and lists a revoked origin; promote another in its place"
+                        .into()
+                }
+            };
             tracing::warn!(%patch, reason = message, "not served");
             server.monitor.note_failure(patch, Code::Manifest, message);
             (server.events)(Event::Ended { patch, message });
@@ -316,6 +341,9 @@ impl Catalog for Follower<'_> {
     fn due(&self, running: &BTreeSet<PatchId>) -> Vec<PatchId> {
         let plan = self.plan();
         self.report_the_left_out(&plan, running);
+        self.state()
+            .origins
+            .retain(|it, _| plan.carried.contains_key(it) || plan.left_out.contains_key(it));
         self.state().on_first_fetch.retain(|it| running.contains(it));
         let is_fetching = !self.state().on_first_fetch.is_empty();
         let is_whole = |it| self.store.is_whole(it);
@@ -343,6 +371,6 @@ impl Catalog for Follower<'_> {
         }
         let channels = self.look();
         self.swarms.prefer(channels.iter().flat_map(|it| it.2.served()).collect());
-        self.sweep(&Plan::of(&channels), running, knows_all);
+        self.sweep(&Plan::of(&channels, &self.in_the_way()), running, knows_all);
     }
 }

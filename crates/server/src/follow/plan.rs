@@ -11,8 +11,16 @@ use patchswarm_trust::{ChannelState, GameId, PatchId};
 pub(super) struct Plan {
     /// Each to be served, with the place of the first channel that names it for players.
     pub(super) carried: BTreeMap<PatchId, Option<usize>>,
-    /// Those for which their game's node has no room.
-    pub(super) left_out: BTreeSet<PatchId>,
+    pub(super) left_out: BTreeMap<PatchId, LeftOut>,
+}
+
+/// Why a listed release is not served.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum LeftOut {
+    /// Its game's node is full.
+    NoRoom,
+    /// It is withdrawn, and would keep the port for an origin whose key has been revoked.
+    InTheWay,
 }
 
 /// What is to be deleted.
@@ -28,7 +36,10 @@ pub(super) struct Sweep {
 
 impl Plan {
     /// The `channels` are in the order of their places. A release that players are given comes before any earlier one.
-    pub(super) fn of(channels: &[(usize, GameId, ChannelState)]) -> Self {
+    pub(super) fn of(
+        channels: &[(usize, GameId, ChannelState)],
+        in_the_way: &BTreeSet<PatchId>,
+    ) -> Self {
         let named = channels
             .iter()
             .flat_map(|(place, game, it)| it.named().map(move |patch| (game, patch, Some(*place))));
@@ -40,7 +51,12 @@ impl Plan {
             let count = counts.entry(game).or_default();
             match plan.carried.entry(patch) {
                 Entry::Occupied(_) => {}
-                Entry::Vacant(_) if *count >= RELEASES_MAX => _ = plan.left_out.insert(patch),
+                Entry::Vacant(_) if in_the_way.contains(&patch) => {
+                    _ = plan.left_out.insert(patch, LeftOut::InTheWay)
+                }
+                Entry::Vacant(_) if *count >= RELEASES_MAX => {
+                    _ = plan.left_out.insert(patch, LeftOut::NoRoom)
+                }
                 Entry::Vacant(place) => {
                     place.insert(named_on);
                     *count += 1;
@@ -155,10 +171,10 @@ mod tests {
                     (server.running, server.once_listed) = Default::default();
                 }
                 for _ in 0..rng.random_range(0..4) {
-                    server.step(&Plan::of(&channels), rng.random(), &mut rng);
+                    server.step(&Plan::of(&channels, &BTreeSet::new()), rng.random(), &mut rng);
                 }
             }
-            let plan = Plan::of(&channels);
+            let plan = Plan::of(&channels, &BTreeSet::new());
             (0..300).for_each(|_| server.step(&plan, true, &mut rng));
             let all = BTreeSet::from_iter(channels.iter().flat_map(|it| it.2.served()));
             assert!(
@@ -166,7 +182,7 @@ mod tests {
             );
             assert_eq!(server.running.len(), all.len().min(RELEASES_MAX), "seed {seed}");
             assert_eq!(
-                (&server.stored, &plan.left_out),
+                (&server.stored, &BTreeSet::from_iter(plan.left_out.into_keys())),
                 (&server.running, &(&all - &server.running))
             );
         }

@@ -93,6 +93,8 @@ impl<'env> Attempt<'env> {
         let (follower, patch) = (self.follower, self.serving.patch);
         let Some(channel) = follower.channel_for(patch) else { return Ok(()) };
         let mut options = self.options(&channel)?;
+        let origins = options.manifest.published_origins().iter().map(|it| it.key).collect();
+        follower.state().origins.insert(patch, origins);
         let host = self.join_the_port(&mut options, &channel.keeper)?;
         options.host = Some((*host).clone());
         open_port(&options)?;

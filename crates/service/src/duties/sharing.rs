@@ -29,7 +29,7 @@ impl Sharing {
         if service.records.fresh_rules().is_none() {
             return Ok(());
         }
-        let store = service.records.store()?;
+        let store = &service.records.store;
         let written = self.write_own(service, store);
         lock(&service.state).is_unshared = written.is_err();
         written.and(self.read_the_others(service, store))

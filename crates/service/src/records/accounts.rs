@@ -66,13 +66,13 @@ impl Records {
     }
 
     pub(crate) fn has_account(&self, id: &AccountId) -> Result<bool, Error> {
-        Ok(self.store()?.read_versioned(&file_of(id))?.is_some())
+        Ok(self.store.read_versioned(&file_of(id))?.is_some())
     }
 
     /// `None` also if its file is damaged.
     pub(crate) fn name_of(&self, id: &AccountId) -> Result<Option<String>, Error> {
         let file = file_of(id);
-        let stored = self.store()?.read_versioned(&file)?;
+        let stored = self.store.read_versioned(&file)?;
         Ok(stored.and_then(|it| decode::<Account>(&file, &it.bytes).ok()).map(|it| it.name))
     }
 

@@ -17,7 +17,7 @@ mod rules;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use patchswarm_store::{Address, Polled, S3Settings, ServiceSettings, Store, Version};
@@ -45,9 +45,7 @@ const SWAPS_MAX: u32 = 32;
 const RECORD_LEN_MAX: usize = 60 << 20;
 
 pub(crate) struct Records {
-    address: Address,
-    s3: S3Settings,
-    store: OnceLock<Store>,
+    pub(crate) store: Store,
     /// The held rules, on this server's disk.
     pub(crate) copy: Note,
     held: Mutex<Held>,
@@ -78,21 +76,9 @@ enum Found {
 
 impl Records {
     /// Fails for a bucket's settings, but waits for a folder.
-    pub(crate) fn new(address: Address, s3: S3Settings, copy: PathBuf) -> Result<Self, Error> {
-        let (store, held, is_marked, unsynced) = Default::default();
-        let records = Self { address, s3, store, copy: Note::new(copy), held, is_marked, unsynced };
-        if let Address::Bucket { .. } = records.address {
-            records.store()?;
-        }
-        Ok(records)
-    }
-
-    pub(crate) fn store(&self) -> Result<&Store, Error> {
-        if let Some(store) = self.store.get() {
-            return Ok(store);
-        }
-        let store = Store::at(&self.address, &self.s3).map_err(|it| self.explain(it))?;
-        Ok(self.store.get_or_init(|| store))
+    pub(crate) fn new(address: &Address, s3: &S3Settings, copy: PathBuf) -> Result<Self, Error> {
+        let (store, (held, is_marked, unsynced)) = (Store::at(address, s3)?, Default::default());
+        Ok(Self { store, copy: Note::new(copy), held, is_marked, unsynced })
     }
 
     /// All that is known, which may be out of date.
@@ -114,7 +100,7 @@ impl Records {
             _ => None,
         };
         let asked_at = Instant::now();
-        let polled = match self.store()?.read_if_changed(RULES, known.as_ref()) {
+        let polled = match self.store.read_if_changed(RULES, known.as_ref()) {
             Err(patchswarm_store::Error::NoFolder(_)) => Polled::Missing,
             polled => polled?,
         };
@@ -148,7 +134,7 @@ impl Records {
             tracing::warn!("the records' rules were lost or had gone back, and are written again");
         } else if is_fresh && !self.is_marked.load(Ordering::Relaxed) {
             // A backup of the rules alone has been restored, or these records are older than marks.
-            ServiceSettings::mark(self.store()?)?;
+            ServiceSettings::mark(&self.store)?;
             self.is_marked.store(true, Ordering::Relaxed);
         }
         Ok(())
@@ -180,20 +166,11 @@ impl Records {
 
     fn may_restore(&self) -> Result<bool, Error> {
         let is_due = lock(&self.held).is_ahead();
-        Ok(is_due && self.store()?.read_versioned(ServiceSettings::MARK)?.is_some())
-    }
-
-    /// The store's own words would blame the game's store.
-    fn explain(&self, error: patchswarm_store::Error) -> Error {
-        if matches!(error, patchswarm_store::Error::NoFolder(_)) {
-            self.absence()
-        } else {
-            error.into()
-        }
+        Ok(is_due && self.store.read_versioned(ServiceSettings::MARK)?.is_some())
     }
 
     fn absence(&self) -> Error {
-        Error::NoRecords(self.address.to_string())
+        Error::NoRecords(self.store.address().to_string())
     }
 
     /// Fails while the disk's copy cannot be read, since it may be the only one with a ban.
@@ -228,7 +205,7 @@ impl Records {
         name: &str,
         mut change: impl FnMut(Option<&[u8]>) -> Result<(R, T), Error>,
     ) -> Result<(R, Version, T), Error> {
-        let store = self.store()?;
+        let store = &self.store;
         for round in 0..SWAPS_MAX {
             let stored = store.read_versioned(name)?;
             let (record, outcome) = change(stored.as_ref().map(|it| &it.bytes[..]))?;

@@ -23,7 +23,7 @@ impl Share {
     /// One that has had its first turn at each duty.
     fn server(&self, disk: &str) -> Records {
         let (address, copy) = (Address::Folder(self.path("")), self.0.path().join(disk));
-        let records = Records::new(address, S3Settings::default(), copy).unwrap();
+        let records = Records::new(&address, &S3Settings::default(), copy).unwrap();
         turn(&records);
         records
     }
