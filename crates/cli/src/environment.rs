@@ -65,6 +65,8 @@ fn switch(text: &str) -> Option<bool> {
 fn with_variable(arg: Arg) -> Arg {
     let name = arg.get_long().unwrap_or(arg.get_id().as_str()).replace('-', "_").to_uppercase();
     let name = format!("PATCHSWARM_{name}");
+    // The help would show the value, which may be a secret.
+    let arg = arg.hide_env_values(true);
     match (arg.get_action(), env::var(&name)) {
         // As in `PATCHSWARM_UP_MBIT=`, which a template of settings leaves behind.
         (_, Ok(value)) if value.is_empty() => arg,
@@ -78,7 +80,7 @@ fn with_variable(arg: Arg) -> Arg {
                 Some("FOLLOW") => channels(&list),
                 _ => items(&list),
             };
-            arg.required(false).default_values(items)
+            arg.required(false).default_values(items).hide_default_value(true)
         }
         _ => arg.env(name),
     }

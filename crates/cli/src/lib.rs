@@ -16,6 +16,7 @@ mod outlet;
 mod publish;
 mod release;
 mod screen;
+mod secrets;
 mod serve;
 mod service;
 mod studio;
@@ -41,9 +42,9 @@ impl Cli {
     /// Reads the command line and the environment, or says what is wrong with them and exits.
     pub fn read() -> Self {
         Self::try_read().unwrap_or_else(|error| {
-            // It quotes bad values, and the help quotes the variables.
+            // It quotes bad values.
             let quoting = error.render().to_string();
-            let text = without_password(&quoting);
+            let text = secrets::hidden_in(&without_password(&quoting));
             if error.use_stderr() && environment::asks_for_json() {
                 let message = text.split("\n\n").next().unwrap_or_default();
                 screen::show_error_event(Code::Usage as u8, message.trim_start_matches("error: "));
@@ -62,7 +63,11 @@ impl Cli {
     }
 
     fn try_read() -> Result<Self, clap::Error> {
-        let matches = Self::definition().try_get_matches()?;
+        let mut definition = Self::definition();
+        let matches = definition.try_get_matches_from_mut(std::env::args_os())?;
+        if let Some(refusal) = secrets::refusal(&definition, &matches) {
+            return Err(definition.error(ErrorKind::InvalidValue, refusal));
+        }
         let json = matches.subcommand().and_then(|it| *it.1.try_get_one("json").as_ref().ok()?);
         let cli = Self { json: json == Some(&true), ..Self::from_arg_matches(&matches)? };
         // Clap's own rule would also apply to a variable that turns `--commands` off.

@@ -24,6 +24,9 @@ pub struct Contents<'a> {
 /// Enough of a file to tell a secret key or a program by.
 const START_LEN: u64 = 256;
 
+/// The files of the service's tokens. An earlier `init` wrote bare digits, which only such a name shows to be secret.
+const TOKEN_FILES: [&str; 2] = ["operator.token", "join.token"];
+
 /// Something that is to be published. A link is not followed.
 #[derive(Debug)]
 pub struct Found {
@@ -55,12 +58,24 @@ impl Found {
             Some("has a name that is not Unicode")
         } else if files::text(&self.start).trim_start().starts_with(Identity::TEXT_PREFIX) {
             Some("is a secret key, which every player would get")
+        } else if self.is_a_bare_token() {
+            Some("is a secret token, which every player would get")
         } else if !(kind.is_file() || kind.is_dir() || kind.is_symlink()) {
             Some("is not a file, a folder or a link")
         } else {
             None
         }
     }
+
+    fn is_a_bare_token(&self) -> bool {
+        TOKEN_FILES.iter().any(|name| self.on_disk.ends_with(name))
+            && is_bare_digits(files::text(&self.start).trim())
+    }
+}
+
+/// Whether the text is a key's or a token's 64 hexadecimal digits, with no prefix.
+pub fn is_bare_digits(text: &str) -> bool {
+    text.len() == key_search::DIGITS && text.bytes().all(|it| it.is_ascii_hexdigit())
 }
 
 /// Visits, in no order, what is under `root` and is wanted. An unwanted folder is not entered.
@@ -117,9 +132,11 @@ pub fn of_patch(root: &Path) -> Result<Option<Listing>, Error> {
     }
 }
 
-/// A line that refuses `path` if the file `on_disk` has a secret key anywhere, as an env file or a tar may.
-pub fn key_inside(on_disk: &Path, path: &str) -> Result<Option<String>, Error> {
-    let has_key = File::open(on_disk).and_then(key_search::finds_one).to("read", on_disk)?;
+/// A line that refuses `path` if the file `on_disk` has a secret key or one of the `tokens` anywhere, as an env
+/// file or a tar may.
+pub fn key_inside(on_disk: &Path, path: &str, tokens: &[String]) -> Result<Option<String>, Error> {
+    let search = |file| key_search::finds_one(file, tokens);
+    let has_key = File::open(on_disk).and_then(search).to("read", on_disk)?;
     Ok(has_key.then(|| line(path, "holds a secret key, which every player would get")))
 }
 
@@ -127,10 +144,10 @@ pub fn key_inside(on_disk: &Path, path: &str) -> Result<Option<String>, Error> {
 pub fn ensure_no_key(root: &Path, listing: Option<&Listing>) -> Result<(), Error> {
     let mut reasons = Vec::new();
     match listing {
-        None => reasons.extend(key_inside(root, "it")?),
+        None => reasons.extend(key_inside(root, "it", &[])?),
         Some(listing) => {
             for Entry { path, .. } in listing.entries().iter().filter(|it| it.size() > 0) {
-                reasons.extend(key_inside(&root.join(path), path)?);
+                reasons.extend(key_inside(&root.join(path), path, &[])?);
             }
         }
     }

@@ -1,4 +1,4 @@
-//! What `release` refuses unless it is forced.
+//! What `release`, `push` and `promote` refuse unless they are forced.
 
 /// What would reach every player if it were released. [`Recipe::force`](crate::Recipe::force) overrides each.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -48,7 +48,7 @@ pub enum Mistake {
          each: {}", some(.0)
     )]
     KeptLink(Vec<String>),
-    #[error("the last release let players run files that --executable now leaves out: {}", some(.0))]
+    #[error("the last release let players run files that have lost their mode, or that --executable now leaves out: {}", some(.0))]
     NoLongerRuns(Vec<String>),
     #[error("the last release's --exclude left out files that every player would now get: {}", some(.0))]
     NoLongerExcluded(Vec<String>),
@@ -121,12 +121,31 @@ pub enum Mistake {
          over its kept files and its parts; give the live release to --keys or --base"
     )]
     FollowsOnlyASealedOne(String),
+    #[error(
+        "{sealed} is sealed, and was not built on {replaced}, so this key cannot tell what players would lose; \
+         use the key that pushed it"
+    )]
+    SealedAndUncompared { sealed: String, replaced: String },
+    #[error(
+        "no channel is called live, and the others have different releases ({}); give --base the one that this \
+         channel's players have or may see, or give --no-base", some(.0)
+    )]
+    BaseInDoubt(Vec<String>),
 }
 
 /// How many paths of a long list a message names.
 const NAMED: usize = 5;
 
 impl Mistake {
+    /// Fails if there is any mistake, unless the studio has forced the release.
+    pub fn refuse(mistakes: Vec<Self>, is_forced: bool) -> Result<(), crate::Error> {
+        if !mistakes.is_empty() && !is_forced {
+            return Err(crate::Error::Mistakes(mistakes));
+        }
+        mistakes.iter().for_each(|mistake| tracing::warn!("forced, although {mistake}"));
+        Ok(())
+    }
+
     /// The mistake of this kind, if there is any path.
     pub(crate) fn about(paths: Vec<String>, kind: fn(Vec<String>) -> Self) -> Option<Self> {
         (!paths.is_empty()).then(|| kind(paths))

@@ -99,3 +99,26 @@ fn nor_by_way_of_more_such_links_than_are_followed() {
     launch.fail("publish build --origin a:1 --out new/../link9/out", 2, "too many links");
     assert!(!launch.has("build/out"));
 }
+
+#[test]
+fn a_secret_that_is_given_for_its_path_is_never_printed() {
+    let launch = with_a_build();
+    let key = String::from_utf8(launch.read("pub/publisher.key")).unwrap();
+    let digits = key.split(':').nth(1).unwrap().trim();
+    for (variable, value, line, code) in [
+        ("PATCHSWARM_PUBLISHER_KEY", key.trim(), "push build --to live --version 1", 2),
+        ("PATCHSWARM_PUBLISHER_KEY", key.trim(), "push build --to live --version 1 --json", 2),
+        ("PATCHSWARM_PUBLISHER_KEY", key.trim(), "help push", 0),
+        ("PATCHSWARM_PERCENT", key.trim(), "push build --to live --version 1", 2),
+        ("PATCHSWARM_EXCLUDE", key.trim(), "push --help", 0),
+        ("PATCHSWARM_OPERATOR_TOKEN", digits, "launch", 2),
+        ("PATCHSWARM_OPERATOR_TOKEN", digits, "help launch", 0),
+        ("UNUSED", "", &format!("list {key}"), 2),
+        ("UNUSED", "", &format!("rollback live --publisher-key {key}"), 2),
+    ] {
+        let output = launch.command(line).env(variable, value).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(!said.contains(digits), "{line}: {said}");
+        assert_eq!(output.status.code(), Some(code), "{line}: {said}");
+    }
+}

@@ -284,10 +284,10 @@ impl Init {
         let paths = ServiceSettings::TOKEN_FILES.map(|it| folder_of(&self.publisher_key).join(it));
         for path in &paths {
             if !files::exists(path)? {
-                // An id is 32 random bytes.
+                // An id is 32 random bytes. The search for secrets in a build goes by the prefix.
                 files::write_new(
                     path,
-                    format!("{}\n", draw().id()).as_bytes(),
+                    format!("{}token:{}\n", Identity::TEXT_PREFIX, draw().id()).as_bytes(),
                     Readers::OwnerOnly,
                 )?;
             }

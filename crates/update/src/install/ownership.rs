@@ -36,6 +36,12 @@ const JUNK: [&str; 8] = [
 const WRITTEN_EXTENSIONS: [&str; 8] =
     ["cfg", "conf", "config", "ini", "log", "prefs", "sav", "save"];
 
+/// Of scripts, libraries and programs. A game loads those, and does not write them.
+const CODE_EXTENSIONS: [&str; 16] = [
+    "bat", "cmd", "dll", "dylib", "exe", "gd", "jar", "js", "lua", "luac", "nut", "py", "pyc",
+    "rb", "sh", "so",
+];
+
 /// What a game writes the same for every player is small. A longer copy of a released file is taken for its data.
 const DATA_LEN_MIN: u64 = 32 << 10;
 
@@ -168,12 +174,15 @@ impl<'a> Ownership<'a> {
     }
 
     /// A release may stop shipping a file, such as its default settings, since the game writes the very same bytes. Once
-    /// the record is past a dropped path, a file there is therefore the player's. The exception is an old pak that a
-    /// backup has put back, which the game might load. See journal/bugs/a-file-that-the-game-writes-is-set-aside-for-ever.md.
+    /// the record is past a dropped path, a file there is therefore the player's. The exception is an old pak or
+    /// script that a backup has put back, which the game might load.
+    /// See journal/bugs/a-file-that-the-game-writes-is-set-aside-for-ever.md.
     fn may_be_written_by_the_game(&self, path: &str, found: &Found) -> bool {
         let extension = path.rsplit_once('.').map(|(_, it)| it.to_lowercase()).unwrap_or_default();
         let patterns = || Patterns::new(&self.install.release.whole().wishes.keep).ok();
-        found.as_file().is_none_or(|it| it.len < DATA_LEN_MIN)
+        found
+            .as_file()
+            .is_none_or(|it| it.len < DATA_LEN_MIN && !CODE_EXTENSIONS.contains(&&*extension))
             || WRITTEN_EXTENSIONS.contains(&&*extension)
             || self.keep_patterns.get_or_init(patterns).as_ref().is_some_and(|it| it.cover(path))
     }

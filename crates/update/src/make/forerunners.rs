@@ -6,7 +6,7 @@ use super::Recipe;
 use super::listing::Unhashed;
 use super::tree::Tree;
 use crate::format::{Ancestry, Build, Index, Prints};
-use crate::{Error, Mistake, Release};
+use crate::{Mistake, Release};
 
 impl Recipe {
     /// The base, and then the earlier release if that was made after it, as a beta beside a hotfix is.
@@ -93,13 +93,7 @@ impl Recipe {
             builds.extend(builds.iter().all(|it| it.1 != build).then_some((name, build)));
         }
         builds.retain(|(_, build)| !is_next_version(index, build));
-        let unrelated = |(earlier, build): (String, &Build)| {
-            let files = build.leaves().filter(|it| it.size() > 0);
-            let gone = files.filter(|it| index.build.find(&it.path).is_none());
-            let lost = gone.map(|it| (it.path.clone(), it.size())).collect();
-            Mistake::Unrelated { earlier, lost }
-        };
-        builds.into_iter().map(unrelated).collect()
+        builds.into_iter().map(|(name, build)| as_unrelated(index, name, build)).collect()
     }
 
     /// The release goes on from each earlier build that it is a next version of. The index has no history yet.
@@ -186,18 +180,17 @@ impl Recipe {
         let (name, version) = (tree.name.clone(), secret.version.clone());
         is_shown.then_some(Mistake::ShowsASealedBuild { name, version })
     }
+}
 
-    pub(super) fn refuse_unless_forced(&self, mistakes: Vec<Mistake>) -> Result<(), Error> {
-        if !mistakes.is_empty() && !self.force {
-            return Err(Error::Mistakes(mistakes));
-        }
-        mistakes.iter().for_each(|mistake| tracing::warn!("forced, although {mistake}"));
-        Ok(())
-    }
+/// The mistake of a release that is no next version of the `old` build, which messages call `earlier`.
+pub(super) fn as_unrelated(index: &Index, earlier: String, old: &Build) -> Mistake {
+    let files = old.leaves().filter(|it| it.size() > 0);
+    let gone = files.filter(|it| index.build.find(&it.path).is_none());
+    Mistake::Unrelated { earlier, lost: gone.map(|it| (it.path.clone(), it.size())).collect() }
 }
 
 /// Whether the new build is the next version of the `old` one, and no add-on or other game.
-fn is_next_version(index: &Index, old: &Build) -> bool {
+pub(super) fn is_next_version(index: &Index, old: &Build) -> bool {
     let files = Vec::from_iter(old.leaves().filter(|it| it.size() > 0));
     // A player may lack this knowledge, so `follows` lets a renumbered pak pass.
     index.follows(files.clone()) && index.lost_data(&files).is_none()

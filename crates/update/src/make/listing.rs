@@ -28,6 +28,8 @@ pub(super) struct Unhashed {
 pub(super) struct Lister<'a> {
     pub(super) is_excluded: &'a (dyn Fn(&str) -> bool + Sync),
     pub(super) is_executable: &'a (dyn Fn(&str) -> bool + Sync),
+    /// Stands in for a file's executable bit on a system that has none.
+    pub(super) inherits_the_bit: &'a (dyn Fn(&str) -> bool + Sync),
 }
 
 impl Lister<'_> {
@@ -108,7 +110,8 @@ impl Lister<'_> {
         } else if metadata.is_dir() {
             Ok(Kind::Folder)
         } else {
-            let has_bit = files::is_executable(metadata).unwrap_or(false);
+            let has_bit =
+                files::is_executable(metadata).unwrap_or_else(|| (self.inherits_the_bit)(path));
             let executable = has_bit || (self.is_executable)(path);
             Ok(Kind::File { len: metadata.len(), executable, pieces: Vec::new() })
         })

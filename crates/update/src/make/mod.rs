@@ -27,6 +27,7 @@ mod packer;
 mod parts;
 mod payload;
 mod played;
+mod replacing;
 mod sealing;
 mod tree;
 mod way_back;
@@ -85,6 +86,8 @@ pub struct Recipe {
     pub parts: Vec<(String, String)>,
     /// With a key, the release shows nothing of its files until the publisher has signed that key.
     pub seal: Option<UnlockKey>,
+    /// The studio's secret tokens, which no file of the build may hold. Keys are known by their prefix.
+    pub tokens: Vec<String>,
     // Gains a release that is meant to look like a mistake, such as a game whose files are all new.
     // Off because such a release deletes or strands every install. Turn it on for that one release.
     // See journal/guarding-a-release.md.
@@ -136,6 +139,7 @@ impl Recipe {
             keep: Vec::new(),
             parts: Vec::new(),
             seal: None,
+            tokens: Vec::new(),
             force: false,
             mistakes: Vec::new(),
             product: String::new(),
@@ -165,6 +169,7 @@ impl Recipe {
         let lister = Lister {
             is_excluded: &|path| in_force.exclude.cover(path),
             is_executable: &|path| in_force.executable.cover(path),
+            inherits_the_bit: &|path| self.inherits_the_bit(path),
         };
         let new = lister.list_new(&self.build)?;
         let parts = &Partition::new(self.part_patterns(&new.entries)?)?;
@@ -190,7 +195,8 @@ impl Recipe {
         let entries = Vec::from_iter(old.iter().map(|it| it.build.entries()));
         self.check_index_len(Index::least_len(new.build.entries(), &entries, piece_len))?;
         let progress = Progress::new("searching for secret keys".into(), new.build.size(), watcher);
-        let reasons = new.keys_inside(&progress)?.into_iter().chain(parts.overlap(&new.build));
+        let reasons =
+            new.keys_inside(&self.tokens, &progress)?.into_iter().chain(parts.overlap(&new.build));
         refuse(&self.build, reasons.collect())?;
         let mut index = self.index_of(&new, &in_force, parts);
         self.pass_on_executables(&mut index)?;
@@ -220,7 +226,7 @@ impl Recipe {
         maker.new.check_unchanged(&lister, &progress)?;
 
         mistakes.extend(losses(&index, &maker.old));
-        self.refuse_unless_forced(mistakes)?;
+        Mistake::refuse(mistakes, self.force)?;
         index.ancestry = self.ancestry(&index, &maker.old);
         index.mends = self.mended(&maker.old);
         self.add_history(&mut index, &maker.old)?;

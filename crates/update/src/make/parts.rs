@@ -52,13 +52,7 @@ impl Recipe {
             had.extend(later.names_of(&added));
         }
         let lost = had.into_iter().filter(|it| !index.parts.contains(it)).map(Mistake::PartLeftOut);
-        let mut moved = BTreeMap::<_, BTreeSet<_>>::new();
-        for (part, path) in self.in_play(&index.build).flat_map(|it| moved_into_parts(it, index)) {
-            moved.entry(part).or_default().insert(path);
-        }
-        let moved = moved
-            .into_iter()
-            .map(|(part, paths)| Mistake::MovedIntoPart { part, paths: Vec::from_iter(paths) });
+        let moved = moves_into_parts(self.in_play(&index.build), index);
         empty.chain(lost).chain(moved).chain(self.parts_in_doubt(index)).collect()
     }
 
@@ -76,6 +70,19 @@ impl Recipe {
         let differing = shared.filter(|it| part_in(sealed, it) != part_in(index, it));
         Mistake::about(differing.cloned().collect(), Mistake::PartsInDoubt)
     }
+}
+
+/// A mistake for each part into which the `new` release moves files of the `old` ones.
+pub(super) fn moves_into_parts<'a>(
+    old: impl Iterator<Item = &'a Index>,
+    new: &Index,
+) -> Vec<Mistake> {
+    let mut moved = BTreeMap::<_, BTreeSet<_>>::new();
+    for (part, path) in old.flat_map(|it| moved_into_parts(it, new)) {
+        moved.entry(part).or_default().insert(path);
+    }
+    let mistake = |(part, paths)| Mistake::MovedIntoPart { part, paths: Vec::from_iter(paths) };
+    moved.into_iter().map(mistake).collect()
 }
 
 /// Each part and path at which the `new` release has a file that the `old` one gave to other players too. While

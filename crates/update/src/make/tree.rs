@@ -158,10 +158,14 @@ impl Tree {
         }
     }
 
-    /// A line for each file that holds a secret key.
-    pub(super) fn keys_inside(&self, progress: &Progress) -> Result<Vec<String>, Error> {
+    /// A line for each file that holds a secret key, or one of the `tokens`.
+    pub(super) fn keys_inside(
+        &self,
+        tokens: &[String],
+        progress: &Progress,
+    ) -> Result<Vec<String>, Error> {
         let search = |file: &Arc<Entry>| {
-            let found = listing::key_inside(&self.root.join(&file.path), &file.path);
+            let found = listing::key_inside(&self.root.join(&file.path), &file.path, tokens);
             progress.add(file.size());
             found.transpose()
         };

@@ -85,6 +85,16 @@ impl Recipe {
         Ok(mistakes)
     }
 
+    /// Whether a file gets the executable bit that it had in the last release, on a system with no such bit. There
+    /// the studio takes a bit away by forcing patterns that leave the file out.
+    pub(super) fn inherits_the_bit(&self, path: &str) -> bool {
+        (self.executable.is_empty() || !self.force) && self.ran_before(path)
+    }
+
+    fn ran_before(&self, path: &str) -> bool {
+        self.forerunners().find_map(|it| it.build.find(path)).is_some_and(can_run)
+    }
+
     /// What earlier releases let run or left out, and this one would not.
     pub(super) fn lapses(&self, index: &Index) -> Result<Vec<Mistake>, Error> {
         let ran = self.forerunners().flat_map(|it| EXECUTABLE(&it.wishes));
@@ -93,9 +103,8 @@ impl Recipe {
         let paths = |is_hit: &dyn Fn(&Entry) -> bool| {
             Vec::from_iter(index.build.leaves().filter(|it| is_hit(it)).map(|it| it.path.clone()))
         };
-        let is_stopped = |it: &Entry| {
-            matches!(it.kind, Kind::File { executable: false, .. }) && ran.cover(&it.path)
-        };
+        let is_stopped =
+            |it: &Entry| cannot_run(it) && (ran.cover(&it.path) || self.ran_before(&it.path));
         let is_let_in = |it: &Entry| {
             excluded.cover(&it.path)
                 && !self.forerunners().take(1).any(|parent| parent.build.has_leaf(&it.path))
@@ -167,6 +176,14 @@ pub(super) fn shown_by<'a>(
         shown.extend(paths.clone().any(|it| set.cover(it)).then(|| pattern.clone()));
     }
     Ok(shown)
+}
+
+pub(super) fn can_run(entry: &Entry) -> bool {
+    matches!(entry.kind, Kind::File { executable: true, .. })
+}
+
+pub(super) fn cannot_run(entry: &Entry) -> bool {
+    matches!(entry.kind, Kind::File { executable: false, .. })
 }
 
 fn has_choices(pattern: &str) -> bool {
