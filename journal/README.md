@@ -149,6 +149,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [A release as a folder of objects](a-folder-of-objects.md)
 - [A hotfix costs what it changes](a-hotfix-costs-what-it-changes.md)
 - [Guarding a release, and opening what users stored](guarding-a-release.md)
+- [A channel records its own history](a-channels-history.md)
 - [One state for an install](one-state-for-an-install.md)
 - [The ledger: its format, and what the model changed](the-ledger.md)
 - [The ledger's second format](the-second-ledger.md)

@@ -46,7 +46,7 @@ static LEDGERS: LazyLock<[Ledger; 2]> = LazyLock::new(|| {
     draft.set_release(patch, ReleaseEntry { predecessors: vec![PatchId([7; 32])], ..entry });
     let (origins, mirrors) = (vec!["a:1".into(); 2], vec!["https://cdn/objects".into()]);
     draft.set_servers(patch, Servers { origins, mirrors, ..Servers::default() });
-    draft.open_push(OpenPush { version: "2".into(), base: Some(patch), began_ms: 2 });
+    draft.open_push(OpenPush { version: "2".into(), base: Some(patch), began_ms: 2, ..OpenPush::default() });
     draft.withdraw(patch, Statement::withdrawal(patch, &identity(OWNER), "bad").unwrap());
     [first, draft.sign(&identity(GRANTED), 2).unwrap()]
 });

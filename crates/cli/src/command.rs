@@ -10,7 +10,7 @@ use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
 use crate::service::ServeArgs;
 use crate::studio::keys::{AmnestyArgs, GameArgs, GrantArgs, RevokeArgs};
-use crate::studio::named::{InitArgs, ListArgs, PruneArgs, PushArgs, RollbackArgs};
+use crate::studio::named::{EndChannelArgs, InitArgs, ListArgs, PruneArgs, PushArgs, RollbackArgs};
 use crate::studio::service::{AccountArgs, LaunchArgs, SeedersArgs};
 use crate::studio::{
     AmendArgs, ListSeedersArgs, PromoteArgs, RenewArgs, UnlockArgs, VouchArgs, WithdrawArgs,
@@ -40,6 +40,8 @@ pub(crate) enum Command {
     Push(PushArgs),
     /// Withdraw a channel's live release, and step back on every channel in the store that has it
     Rollback(RollbackArgs),
+    /// Take every release off a channel in the store that is no longer used
+    EndChannel(EndChannelArgs),
     /// Show the channels and releases in the game's store
     List(ListArgs),
     /// Forget old releases, and delete the files in the store that no kept one needs

@@ -96,6 +96,7 @@ impl Cli {
             Command::Init(args) => named::init(&args),
             Command::Push(args) => named::push(args),
             Command::Rollback(args) => named::rollback(args),
+            Command::EndChannel(args) => named::end_channel(&args),
             Command::Prune(args) => named::prune(&args),
             Command::List(args) => named::list(&args),
             Command::Repair(args) => studio::keys::repair(args),

@@ -45,8 +45,8 @@ pub struct OriginMove {
 
 /// Where an amendment finds and leaves things, besides the ledger.
 pub(crate) struct Surroundings<'a> {
-    /// The other releases for which an origin is added or moved too.
-    pub(crate) others: &'a [Manifest],
+    /// The other releases for which an origin is added or moved too. Each draft may have more, from a push.
+    pub(crate) others: &'a dyn Fn(&Draft) -> Result<Vec<Manifest>, Error>,
     /// The folders that may hold spare origins' keys. An added origin's is written to the first.
     pub(crate) key_folders: &'a [PathBuf],
 }
@@ -58,7 +58,8 @@ pub fn amend(selection: &Selection, amendment: &Amendment) -> Result<Report, Err
     if let Some(mut selected) = Selected::open(selection)? {
         let keeps_the_origins =
             amendment.move_origins.is_empty() && amendment.add_origins.is_empty();
-        let others = if keeps_the_origins { Vec::new() } else { selected.others()? };
+        let read = selected.others();
+        let others = |draft: &Draft| if keeps_the_origins { Ok(Vec::new()) } else { read(draft) };
         let key_folders = &[folder_of(&selection.publisher_key)];
         let (act, home) = selected.act();
         let (secrets, announcement) =
@@ -74,8 +75,8 @@ pub fn amend(selection: &Selection, amendment: &Amendment) -> Result<Report, Err
     if let Some(channel) = subject.channel.as_ref().filter(|_| moves_all) {
         let state = channel.state()?;
         // A withdrawal that is run again must find the origin too.
-        let withdrawn = state.former.iter().filter(|it| subject.known.withdrawal(**it).is_some());
-        others.extend(withdrawn.filter_map(|it| channel.release(*it).ok()));
+        let withdrawn = state.former().filter(|it| subject.known.withdrawal(*it).is_some());
+        others.extend(withdrawn.filter_map(|it| channel.release(it).ok()));
         for patch in state.served().filter(|it| *it != subject.manifest.id()) {
             match channel.release_if_there(patch)? {
                 Some(release) => others.push(release),
@@ -90,7 +91,7 @@ pub fn amend(selection: &Selection, amendment: &Amendment) -> Result<Report, Err
     let key_folders =
         [vec![folder_of(&selection.publisher_key)], subject.folders.list().paths()].concat();
     let (act, home) = subject.act();
-    let surroundings = Surroundings { others: &others, key_folders: &key_folders };
+    let surroundings = Surroundings { others: &|_| Ok(others.clone()), key_folders: &key_folders };
     let (secrets, announcement) = amend_in(home, &act, amendment, &surroundings)?;
     Ok(Report { secrets, ..subject.report((!moves_all).then_some("amend"), announcement) })
 }
@@ -102,8 +103,6 @@ pub(crate) fn amend_in(
     amendment: &Amendment,
     surroundings: &Surroundings,
 ) -> Result<(Vec<PathBuf>, Announcement), Error> {
-    let patches =
-        Vec::from_iter([act.manifest].into_iter().chain(surroundings.others).map(Manifest::id));
     let mut built_on = Vec::new();
     let changed = act.change(home, |draft, heard| {
         placing::ensure_stands(draft, act.manifest.id())?;
@@ -111,8 +110,10 @@ pub(crate) fn amend_in(
             draft.set_deadline(act.manifest.id(), deadline);
             return Ok(Vec::new());
         }
-        built_on = Vec::from_iter(patches.iter().map(|&it| (it, draft.servers(it).cloned())));
-        amendment.change_servers(draft, heard, act.manifest, surroundings.others)?;
+        let others = (surroundings.others)(draft)?;
+        let patches = [act.manifest].into_iter().chain(&others).map(Manifest::id);
+        built_on = Vec::from_iter(patches.map(|it| (it, draft.servers(it).cloned())));
+        amendment.change_servers(draft, heard, act.manifest, &others)?;
         let added = amendment.added(draft, act.manifest).into_iter();
         added.map(|it| AddedOrigin::find(it, act, surroundings.key_folders)).collect()
     })?;

@@ -13,9 +13,6 @@ use crate::Error;
 /// The name under which a renewal key is granted.
 pub(crate) const RENEWER: &str = "renewal";
 
-/// How many of the releases that were live before a channel remembers, for `--release` and for rollbacks.
-const FORMER_MAX: usize = 32;
-
 /// How a release goes on a channel.
 pub(crate) struct Placing<'a> {
     /// How many earlier releases the servers go on serving.
@@ -34,7 +31,7 @@ pub(crate) fn enter(draft: &mut Draft, release: &Release, now_ms: u64) {
     if draft.release(manifest.id()).is_none() {
         let version = index.version.chars().filter(|it| !it.is_control()).take(400).collect();
         let entry = ReleaseEntry::new(version, index.number, manifest.publisher(), now_ms);
-        draft.set_release(manifest.id(), entry);
+        draft.set_release(manifest.id(), ReleaseEntry { turn: draft.turn(), ..entry });
     }
 }
 
@@ -46,35 +43,7 @@ pub(crate) fn put(
     placing: &Placing,
     now_ms: u64,
 ) -> Result<(), Error> {
-    ChannelFile::check_name(channel)?;
-    ensure_stands(draft, patch)?;
-    let mut old = draft.channel(channel).cloned().unwrap_or_default();
-    // A way back is no release to go back to, and is of use only beside its own.
-    let mut ways_back = std::mem::take(&mut old.ways_back);
-    ways_back.retain(|_| old.live == Some(patch));
-    let stands = |it: &PatchId| *it != patch && draft.withdrawal(*it).is_none();
-    let earlier = old.served().filter(stands).filter(|it| (placing.can_serve_too)(*it));
-    let mut former = Vec::new();
-    for before in old.named().chain(old.former.iter().copied()) {
-        if before != patch && !former.contains(&before) && former.len() < FORMER_MAX {
-            former.push(before);
-        }
-    }
-    let ranks = old.named().chain([patch]).map(|it| rank(draft, it));
-    let state = ChannelState {
-        live: Some(patch),
-        ways_back,
-        earlier: earlier.take(placing.earlier).collect(),
-        former,
-        highest_rank: ranks.fold(old.highest_rank, u64::max),
-        promoted_ms: now_ms,
-        promotions: old.promotions,
-        valid_ms: placing.valid.map(|it| it.as_millis() as u64),
-        site: placing.site,
-        ..ChannelState::default()
-    };
-    draft.set_channel(channel, state);
-    Ok(())
+    place(draft, channel, patch, placing, now_ms, |state| state.give_to_all(patch))
 }
 
 /// Gives a release that has been [entered](enter) to `percent` of a channel's players. The rest keep its live one.
@@ -85,38 +54,63 @@ pub(crate) fn roll_out(
     placing: &Placing,
     now_ms: u64,
 ) -> Result<(), Error> {
-    ensure_stands(draft, patch)?;
-    let mut state = draft.channel(channel).cloned().unwrap_or_default();
-    if let Some(replaced) = state.next.replace(patch).filter(|it| *it != patch) {
-        state.earlier.insert(0, replaced);
-        state.former.insert(0, replaced);
-    }
-    for (list, len) in [(&mut state.earlier, placing.earlier), (&mut state.former, FORMER_MAX)] {
-        list.retain(|it| *it != patch);
-        list.truncate(len);
-    }
-    let highest_rank = state.highest_rank.max(rank(draft, patch));
-    let valid_ms = placing.valid.map(|it| it.as_millis() as u64);
-    let state = ChannelState { percent, highest_rank, promoted_ms: now_ms, valid_ms, ..state };
-    draft.set_channel(channel, state);
-    Ok(())
+    place(draft, channel, patch, placing, now_ms, |state| state.give_to_some(patch, percent))
 }
 
-/// Replaces the withdrawn live release of a store's channel, which keeps its settings.
+/// Replaces the withdrawn live release of a store's channel, which keeps its settings and any other release's rollout.
 pub(crate) fn put_instead(draft: &mut Draft, channel: &str, patch: PatchId) -> Result<(), Error> {
     let state = draft.channel(channel).cloned().unwrap_or_default();
     let valid = state.valid_ms.map(Duration::from_millis);
     let placing =
         Placing { earlier: state.earlier.len(), valid, site: None, can_serve_too: &|_| true };
-    put(draft, channel, patch, &placing, unix_ms())
+    place(draft, channel, patch, &placing, unix_ms(), |state| state.replace_live(patch))
 }
 
-/// The kept releases to which a channel may step back, the last live one first. One that is newer than the live
-/// release was left on purpose.
+/// Lets `choose` give the release to some of the channel's players, and brings the rest of the entry in line.
+fn place(
+    draft: &mut Draft,
+    channel: &str,
+    patch: PatchId,
+    placing: &Placing,
+    now_ms: u64,
+    choose: impl FnOnce(&mut ChannelState),
+) -> Result<(), Error> {
+    ChannelFile::check_name(channel)?;
+    ensure_stands(draft, patch)?;
+    let old = draft.channel(channel).cloned().unwrap_or_default();
+    let mut state = old.clone();
+    choose(&mut state);
+    state.past.abandon(|it| draft.is_withdrawn_for_good(it));
+    // A way back is of use only beside its own release, so servers keep none as an earlier one.
+    let had = old.live.into_iter().chain(old.next).chain(old.earlier.iter().copied());
+    let stands = |it: &PatchId| !state.names(*it) && draft.withdrawal(*it).is_none();
+    let earlier = had.filter(stands).filter(|it| (placing.can_serve_too)(*it));
+    let ranks = old.named().chain([patch]).map(|it| rank(draft, it));
+    let state = ChannelState {
+        earlier: earlier.take(placing.earlier).collect(),
+        highest_rank: ranks.fold(old.highest_rank, u64::max),
+        promoted_ms: now_ms,
+        valid_ms: placing.valid.map(|it| it.as_millis() as u64),
+        site: placing.site,
+        ..state
+    };
+    draft.set_channel(channel, state);
+    Ok(())
+}
+
+/// Changes a channel's entry, unless `edit` leaves it as it is.
+pub(crate) fn edit(draft: &mut Draft, channel: &str, edit: impl FnOnce(&mut ChannelState)) {
+    let old = draft.channel(channel).cloned().unwrap_or_default();
+    let mut state = old.clone();
+    edit(&mut state);
+    if state != old {
+        draft.set_channel(channel, state);
+    }
+}
+
+/// The kept releases to which a channel may step back, the last live one first.
 pub(crate) fn older_releases(draft: &Draft, state: &ChannelState) -> impl Iterator<Item = PatchId> {
-    let number = |patch| draft.release(patch).map(|it| it.number);
-    let live = state.live.and_then(number);
-    state.former.iter().copied().filter(move |it| number(*it).is_some() && number(*it) < live)
+    state.past.returns().filter(|it| draft.release(*it).is_some())
 }
 
 /// What a release is called in messages.

@@ -68,8 +68,7 @@ pub fn repair(options: &RepairOptions) -> Result<Repaired, Error> {
         Vec::from_iter(pending.iter().map(|it| format!("{} {}", it.origin.address, it.outcome)));
     let is_unconfirmed = written.store.is_some() && !changed.is_confirmed();
     let unconfirmed = is_unconfirmed.then(|| NamedError::Unconfirmed(reasons.join(", ")).into());
-    let disputed =
-        changed.ledger.channels().filter(|(_, it)| it.live.is_none() && !it.former.is_empty());
+    let disputed = changed.ledger.channels().filter(|(_, it)| it.is_disputed());
     let disputed = disputed.map(|(file, _)| named::channel_name(file).into()).collect();
     Ok(Repaired {
         written,

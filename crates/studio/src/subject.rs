@@ -149,11 +149,10 @@ impl Subject {
             true => {
                 manifest_at(&own).ok().flatten().is_some_and(|it| it.id() == self.manifest.id())
             }
-            false => state.former.iter().all(|it| entry(*it).is_some_and(|it| it.signer != signer)),
+            false => state.former().all(|it| entry(it).is_some_and(|it| it.signer != signer)),
         };
         let number = entry(self.manifest.id()).map_or(0, |it| it.number);
-        let is_the_latest =
-            state.former.iter().all(|it| entry(*it).is_none_or(|it| it.number <= number));
+        let is_the_latest = state.former().all(|it| entry(it).is_none_or(|it| it.number <= number));
         match is_singled_out && is_the_latest && signer == self.manifest.publisher() {
             true => Ok(()),
             false => Err(Error::WhichRelease(label(&self.manifest))),
@@ -268,7 +267,7 @@ fn choose(
 
 /// The one release with this name or id that is or has been on a channel, by any of its `states`.
 fn named(name: &str, states: &[ChannelState], known: &Draft) -> Result<PatchId, Error> {
-    let listed = states.iter().flat_map(|it| it.served().chain(it.former.iter().copied()));
+    let listed = states.iter().flat_map(|it| it.served().chain(it.former()));
     let listed = BTreeSet::from_iter(listed);
     let mut all = listed.iter().copied().chain(known.releases().map(|(patch, _)| patch));
     if let Some(patch) = all.find(|it| has_the_id(*it, name)) {

@@ -104,7 +104,7 @@ impl EarlierChannel {
         ChannelState {
             live: Some(self.live()),
             earlier: before().filter(|it| it.is_served).map(|it| it.hint.patch).collect(),
-            former: before().map(|it| it.hint.patch).collect(),
+            past: crate::Past::of_ids(before().map(|it| it.hint.patch)),
             highest_rank: *highest_number,
             promoted_ms: *serial,
             valid_ms: Some(*valid_ms),

@@ -22,12 +22,13 @@ mod history;
 mod keeper;
 mod keys;
 mod memory;
+mod past;
 mod reader;
 mod releases;
 mod signed;
 mod table;
 
-pub use self::channel::{ChannelState, Cohort, Imported};
+pub use self::channel::{ChannelState, Cohort, Imported, LastRollback};
 pub use self::channel_file::{ChannelFile, Followed, Hint};
 pub use self::draft::{Copies, Draft};
 pub use self::entries::{OpenPush, Servers};
@@ -38,6 +39,7 @@ pub use self::keys::{
     Access, Amnesty, GrantedKey, KeyRole, Keys, NamedStore, Provenance, RosterOrigin,
 };
 pub use self::memory::Memory;
+pub use self::past::{Exit, Past};
 pub use self::releases::{KeptRelease, ReleaseEntry, WayBack};
 pub use self::signed::{Ledger, LedgerHead, LedgerId, Relation};
 

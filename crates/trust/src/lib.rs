@@ -77,10 +77,10 @@ pub use identity::Identity;
 pub use ids::{Digest, GameId, PatchId, PeerId, Signature};
 pub use layout::{Layout, LayoutError};
 pub use ledger::{
-    Access, Amnesty, ChangeId, ChannelFile, ChannelState, Cohort, Copies, Draft, Followed,
-    GrantedKey, Hint, Imported, Keeper, KeptRelease, KeyRole, Keys, LISTED_MAX, Ledger,
-    LedgerError, LedgerHead, LedgerId, Memory, NamedStore, NoReceipt, OpenPush, Provenance,
-    Relation, ReleaseEntry, RosterOrigin, Servers, WayBack,
+    Access, Amnesty, ChangeId, ChannelFile, ChannelState, Cohort, Copies, Draft, Exit, Followed,
+    GrantedKey, Hint, Imported, Keeper, KeptRelease, KeyRole, Keys, LISTED_MAX, LastRollback,
+    Ledger, LedgerError, LedgerHead, LedgerId, Memory, NamedStore, NoReceipt, OpenPush, Past,
+    Provenance, Relation, ReleaseEntry, RosterOrigin, Servers, WayBack,
 };
 pub use listing::{ENTRIES_MAX, Entry, EntryKind, Listing, ListingError, folded};
 pub use log::{LOG_PAGE_LEN, LogId, LogPages, LogPart};

@@ -336,6 +336,29 @@ fn game() -> Game {
 }
 
 /// Its first change sets one of everything.
+fn channel_state(patch: PatchId) -> ChannelState {
+    ChannelState {
+        live: Some(patch),
+        next: Some(PatchId([8; 32])),
+        percent: 9,
+        ways_back: vec![WayBack { from: PatchId([31; 32]), manifest: PatchId([32; 32]) }],
+        earlier: vec![PatchId([10; 32])],
+        drawn_by: Some(PatchId([34; 32])),
+        past: patchswarm_trust::Past::of_ids([PatchId([35; 32])]),
+        last_rollback: Some(patchswarm_trust::LastRollback {
+            patch: PatchId([36; 32]),
+            is_in_doubt: true,
+        }),
+        highest_rank: 11,
+        promoted_ms: 12,
+        turn: 0,
+        has_ended: false,
+        valid_ms: Some(13),
+        site: Some([14; 8]),
+        imported: Some(Imported { id: [15; 24], serial: 16 }),
+    }
+}
+
 fn ledger() -> Ledger {
     let (mut draft, patch) = (Draft::new(game(), ChangeId([1; 16])), manifest().id());
     let (url, direct) = ("u".into(), Some("d".into()));
@@ -358,26 +381,13 @@ fn ledger() -> Ledger {
         },
     };
     draft.withdraw(patch, Statement::issue(&manifest(), &identity(), withdrawal()));
-    let channel = ChannelState {
-        live: Some(patch),
-        next: Some(PatchId([8; 32])),
-        percent: 9,
-        ways_back: vec![WayBack { from: PatchId([31; 32]), manifest: PatchId([32; 32]) }],
-        earlier: vec![PatchId([10; 32])],
-        former: Vec::new(),
-        highest_rank: 11,
-        promoted_ms: 12,
-        promotions: 29,
-        valid_ms: Some(13),
-        site: Some([14; 8]),
-        imported: Some(Imported { id: [15; 24], serial: 16 }),
-    };
-    draft.import_channel("c", channel);
+    draft.import_channel("c", channel_state(patch));
     let (version, signer) = ("v".into(), PeerId([18; 32]));
     let ways_back = vec![WayBack { from: PatchId([20; 32]), manifest: PatchId([21; 32]) }];
     let entry = ReleaseEntry {
         version,
         number: 17,
+        turn: 37,
         signer,
         added_ms: 19,
         left_ms: None,
@@ -389,7 +399,15 @@ fn ledger() -> Ledger {
     draft.set_servers(patch, Servers { origins, former_origins, ..Servers::default() });
     draft.set_deadline(patch, Some(Deadline { set_ms: 22, due_ms: 23 }));
     draft.set_unlock(patch, Unlocking { key: UnlockKey([24; 32]), at_ms: 25 });
-    draft.open_push(OpenPush { version: "w".into(), base: None, began_ms: 26 });
+    draft.open_push(OpenPush {
+        version: "w".into(),
+        base: None,
+        began_ms: 26,
+        channel: Some("c".into()),
+        number: 38,
+        turn: 39,
+        run: Some(ChangeId([40; 16])),
+    });
     let first = draft.sign(&identity(), 0).unwrap();
     Draft::after(&first, ChangeId([27; 16])).sign(&identity(), 28).unwrap()
 }
@@ -420,14 +438,14 @@ fn ledger_and_channel_files() {
         &[27; 16], &[16], set_by,
         &[1], patch, b"\x01\x02no", &sign(&[b"patchswarm statement\n", patch, b"\x01\x02no"]),
         &[0],
-        b"\x01\x01c", set_by, &[1], patch, &[1], &[8; 32], &[9, 1], &[31; 32], &[32; 32],
-        &[1], &[10; 32], &[0, 11, 12, 29, 1, 13],
+        b"\x01\x01c", set_by, &[1], patch, &[1], &[8; 32], &[9, 1], &[34; 32], &[1], &[31; 32], &[32; 32],
+        &[1], &[10; 32], &[1], &[35; 32], &[0, 1], &[36; 32], &[1, 11, 12, 0, 0, 1, 13],
         &[1], &[14; 8], &[1], &[15; 24], &[16],
-        &[1], patch, set_by, b"\x01v", &[17], &[18; 32], &[19, 0, 1], &[20; 32], &[21; 32], &[1], &[30; 32],
+        &[1], patch, set_by, b"\x01v", &[17, 37], &[18; 32], &[19, 0, 1], &[20; 32], &[21; 32], &[1], &[30; 32],
         &[1], patch, set_by, b"\x01\x03b:2\0\x01\0\x03a:1\0\0",
         &[1], patch, set_by, &[1, 22, 23],
         &[1], patch, set_by, &[24; 32], &[25],
-        &[1], set_by, set_by, b"\x01w", &[0, 26],
+        &[1], set_by, set_by, b"\x01w", &[0, 26], b"\x01\x01c", &[38, 39, 1], &[40; 16],
         &[1, 0], &identity().id().0, &[28],
     ].concat();
     let digest = derive::<32>("ledger file", &[b"patchswarm ledger 2\n", &body]);
@@ -479,8 +497,14 @@ fn a_ledger_of_the_first_format_is_read_and_followed() {
     let (stored, today) = (Ledger::from_bytes(&file).unwrap(), ledger());
     assert_eq!((stored.to_bytes(), &stored.id().0[..]), (file, &digest[..16]));
     assert_eq!(*stored.keys(), Keys { provenance: Default::default(), ..today.keys().clone() });
-    assert!(stored.channels().eq(today.channels()) && stored.releases().eq(today.releases()));
-    assert!(stored.open_pushes().eq(today.open_pushes()));
+    let (patch, (drawn_by, past, last_rollback)) = (manifest().id(), Default::default());
+    let channel = ChannelState { drawn_by, past, last_rollback, ..channel_state(patch) };
+    assert!(stored.channels().eq([("c", &channel)]));
+    let release = ReleaseEntry { turn: 1, ..today.release(patch).unwrap().to_entry() };
+    assert!(stored.releases().map(|it| it.1.to_entry()).eq([release]));
+    let (id, push) = today.open_pushes().next().unwrap();
+    let push = OpenPush { channel: None, number: 26, turn: 1, run: Some(id), ..push.clone() };
+    assert!(stored.open_pushes().eq([(id, &push)]));
 
     let next = Draft::after(&stored, ChangeId([34; 16])).sign(&identity(), 35).unwrap();
     let next = Ledger::from_bytes(&next.to_bytes()).unwrap();

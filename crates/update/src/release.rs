@@ -82,7 +82,7 @@ impl Release {
     }
 
     /// Whether players cannot read it yet, even if we can.
-    pub(crate) fn is_secret(&self) -> bool {
+    pub fn is_secret(&self) -> bool {
         self.is_sealed()
             || self.key.is_some_and(|key| self.manifest.unlocking().map(|it| it.key) != Some(key))
     }

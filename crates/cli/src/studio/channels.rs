@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::Args;
 use patchswarm_runtime::{files, without_password};
-use patchswarm_studio::named::{Destination, NamedStore, PromotionState, channel_name};
+use patchswarm_studio::named::{Destination, Losses, NamedStore, PromotionState, channel_name};
 use patchswarm_studio::{PromoteOptions, Promotion, RenewOptions, RevokeOptions, parse};
 use patchswarm_trust::Ledger;
 
@@ -27,6 +27,15 @@ pub(crate) struct PromoteArgs {
     /// With --to, give the release to only this share of the channel's players; the rest keep its live one
     #[arg(long, value_name = "N", conflicts_with = "channel", value_parser = named::parse_percent)]
     percent: Option<u8>,
+    /// In a store, files that the channel's players are meant to lose; may be repeated
+    #[arg(long, value_name = "GLOB")]
+    drop: Vec<String>,
+    // Gains a promotion that is meant to look like a mistake, such as one that stops keeping a file. Off because
+    // such a release deletes or resets players' files. Turn it on for that one promotion.
+    // See journal/a-channels-history.md.
+    /// In a store, promote the release even if it looks like a mistake beside the one that it replaces
+    #[arg(long)]
+    force: bool,
     /// The settings of a game in a store [default: patchswarm.toml]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -105,6 +114,7 @@ pub(crate) fn promote(args: PromoteArgs) -> Result<(), Failure> {
         origins_down: args.origins_down,
         ..RevokeOptions::default()
     };
+    let losses = Losses { drop: args.drop, force: args.force };
     let Some(channel) = args.channel else {
         let channel = args.to.expect("clap requires --channel or --to");
         let destination = Destination {
@@ -121,7 +131,7 @@ pub(crate) fn promote(args: PromoteArgs) -> Result<(), Failure> {
         let promoted = patchswarm_studio::named::promote(
             &mut store,
             &version,
-            &destination,
+            (&destination, &losses),
             &key,
             previous.as_ref(),
         )?;
@@ -133,6 +143,7 @@ pub(crate) fn promote(args: PromoteArgs) -> Result<(), Failure> {
         channel,
         config: args.config,
         wait: args.wait,
+        losses,
         publisher_key: args.publisher_key,
         renewal_key: args.renewal_key,
         previous_key: args.previous_key.clone(),

@@ -1,4 +1,4 @@
-//! The commands for a game in a store: `init`, `push`, `promote --to`, `rollback`, `prune` and `list`.
+//! The commands for a game in a store: `init`, `push`, `promote --to`, `rollback`, `end-channel`, `prune` and `list`.
 
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -106,7 +106,7 @@ pub(crate) struct PushArgs {
     version: String,
     #[command(flatten)]
     recipe: RecipeArgs,
-    /// The release to build on [default: the channel's latest]
+    /// The release to build on [default: the channel's latest or, for a new channel or pre-load, that of live]
     #[arg(long, value_name = "VERSION")]
     base: Option<String>,
     // Gains a push to a store that has lost objects. Off because the whole game is then uploaded, and its
@@ -139,6 +139,14 @@ pub(crate) struct RollbackArgs {
     /// The release to withdraw; the command acts on no other [default: a rollout's, the live one or, after a rollback, the same again]
     #[arg(long, value_name = "VERSION")]
     release: Option<String>,
+    #[command(flatten)]
+    common: SignedArgs,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct EndChannelArgs {
+    /// The channel, such as beta
+    channel: String,
     #[command(flatten)]
     common: SignedArgs,
 }
@@ -243,6 +251,7 @@ pub(crate) fn push(args: PushArgs) -> Result<(), Failure> {
         key_interval: args.swarm.key_interval,
         max_skew: args.swarm.max_skew,
         deadline: args.swarm.deadline,
+        key_folder: args.common.publisher_key.with_file_name(""),
         destination: Destination {
             channel: args.to,
             earlier: args.earlier,
@@ -285,6 +294,15 @@ pub(crate) fn rollback(args: RollbackArgs) -> Result<(), Failure> {
         answer(event("rolled_back", [json!(done)]))?;
     }
     finish(done.announcement.failure)
+}
+
+pub(crate) fn end_channel(args: &EndChannelArgs) -> Result<(), Failure> {
+    let (mut store, key) = args.common.open()?;
+    named::end_channel(&mut store, &args.channel, &key)?;
+    match args.common.game.json {
+        true => answer(event("ended", [json!({ "channel": args.channel })])),
+        false => answer(format_args!("ended      {}", args.channel)),
+    }
 }
 
 pub(crate) fn list(args: &ListArgs) -> Result<(), Failure> {
@@ -343,7 +361,7 @@ pub(crate) fn print_promoted(promoted: &Promoted, as_json: bool) -> Result<(), F
             answer(format_args!("live       {patch} ({version}) on {channel}{share}"))
         }
         PromotionState::Superseded => answer(format_args!(
-            "superseded {version} is kept, but another release went live on {channel} meanwhile"
+            "superseded {version} is kept, but a later command has changed {channel}"
         )),
         PromotionState::Pending => {
             answer(format_args!("pending    {patch} ({version}) on {channel}{share}"))?;

@@ -75,10 +75,15 @@ impl Launch {
         fs::write(self.path(name), bytes).unwrap();
     }
 
-    /// Copies a file, or a folder over whatever another holds.
+    /// Copies a file, or a folder over whatever another holds. A program stays one.
     pub(crate) fn copy(&self, from: &str, to: &str) {
         let Ok(children) = fs::read_dir(self.path(from)) else {
-            return self.write(to, self.read(from));
+            self.write(to, self.read(from));
+            let mode = self.path(from).metadata().unwrap().permissions();
+            if std::os::unix::fs::PermissionsExt::mode(&mode) & 0o100 != 0 {
+                fs::set_permissions(self.path(to), mode).unwrap();
+            }
+            return;
         };
         fs::create_dir_all(self.path(to)).unwrap();
         for name in children.map(|it| it.unwrap().file_name().into_string().unwrap()) {

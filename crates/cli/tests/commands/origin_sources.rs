@@ -230,11 +230,9 @@ fn a_large_channel_is_fetched_again_only_when_it_has_changed() {
     let small = ChannelFile::from_bytes(&promote(&launch, 1, "")).unwrap();
     let mut draft = Draft::after(&small.ledger, ChangeId::random(&mut rand::rng()));
     for number in 0..20 {
-        let former = (0..100).map(|it| PatchId([it; 32])).collect();
-        draft.set_channel(
-            &format!("{number}.channel"),
-            ChannelState { former, ..Default::default() },
-        );
+        let past = patchswarm_trust::Past::of_ids((0..100).map(|it| PatchId([it; 32])));
+        draft
+            .set_channel(&format!("{number}.channel"), ChannelState { past, ..Default::default() });
     }
     let owner = read_key(&launch.path("r1/publisher.key")).unwrap();
     let ledger = draft.sign(&owner, patchswarm_runtime::unix_ms()).unwrap();

@@ -191,8 +191,9 @@ fn a_killed_push_is_given_up_only_after_a_day() {
         let now_ms = patchswarm_runtime::unix_ms();
         draft.open_push(OpenPush {
             version: hours.to_string(),
-            base: None,
             began_ms: now_ms - hours * 3_600_000,
+            run: Some(draft.change()),
+            ..OpenPush::default()
         });
         game.overwrite("ledger", &draft.sign(&key, now_ms).unwrap().to_bytes());
         let folder = format!("www/objects/{}/ab", ChangeId([id; 16]));

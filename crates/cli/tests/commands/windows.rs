@@ -285,3 +285,23 @@ fn a_later_part_forgets_no_flush_of_a_kept_file() {
     let _game = hold_open(&launch, "new/added");
     start(&launch, &line).expect_success();
 }
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn a_release_from_windows_keeps_its_bases_executable_bits() {
+    let launch = Launch::new(1, "");
+    for build in ["v1", "v2"] {
+        fs::create_dir(launch.path(build)).unwrap();
+        launch.write(&format!("{build}/game"), "a program");
+        launch.write(&format!("{build}/rules"), build);
+    }
+    fs::set_permissions(launch.path("v1/game"), PermissionsExt::from_mode(0o755)).unwrap();
+    launch.succeed("release v1 --origin a:1 --out r1");
+    let line = "release v2 --origin a:1 --keys r1 --base r1 --out r2";
+    wine(&launch, &format!("{ROOT}/{BUILT}/patchswarm.exe"), line).expect_success();
+    let manifest =
+        patchswarm_runtime::files::read_manifest(&launch.path("r2/public/release.manifest"));
+    let release = patchswarm_update::Release::new(manifest.unwrap()).unwrap();
+    let kind = &release.index().build.find("game").unwrap().kind;
+    assert!(matches!(kind, patchswarm_update::format::Kind::File { executable: true, .. }));
+}

@@ -35,6 +35,11 @@ pub enum NamedError {
          the game has moved, run `patchswarm repair` with the publisher's key"
     )]
     OtherAddresses,
+    #[error(
+        "the settings have `open = true`, and the ledger says that players need tickets; use the latest settings \
+         or, to open the game, run `patchswarm repair` with the publisher's key"
+    )]
+    NoLongerOpen,
     #[error("the ledger names a kind of store that this patchswarm does not know; give --config")]
     UnknownAddress,
     #[error(
@@ -136,7 +141,7 @@ pub enum NamedError {
     #[error("the manifest that is listed as the way back to {0} has another build")]
     FalseWayBack(String),
     #[error(
-        "{channel} has been rolled back from {last} already, for another reason; add --release {live} to \
+        "{channel} has left the withdrawn {last} already, and this may be meant as a new rollback; add --release {live} to \
          withdraw that one too, or --release {last} to confirm the last rollback"
     )]
     RolledBackAlready { channel: String, last: String, live: String },
@@ -149,6 +154,16 @@ pub enum NamedError {
         "{cause}; the store has the rollback, so confirm it with `patchswarm rollback {channel} --release {version}`"
     )]
     RollbackUnconfirmed { cause: Box<crate::Error>, channel: String, version: String },
+    #[error(
+        "this game's channels have {0} different releases, which is all that a server can carry; end a channel \
+         that is no longer used with `patchswarm end-channel`"
+    )]
+    NoPlace(usize),
+    #[error(
+        "this release was pushed to the store, which no longer keeps it, so `prune` may delete its files; push its \
+         build again"
+    )]
+    Pruned,
     #[error("the game has a channel called {0}, and no other may differ from that only in case")]
     ChannelCase(String),
     #[error("{} exists already; delete it, or give --config another name", .0.display())]
@@ -203,6 +218,8 @@ impl NamedError {
             | Self::ChannelCase(_)
             | Self::NotForAStore
             | Self::NotInTheBucket
+            | Self::NoPlace(_)
+            | Self::Pruned
             | Self::StoppedRelease(_)
             | Self::KeyInStore(_)
             | Self::OtherOrigins(_)
@@ -228,6 +245,7 @@ impl NamedError {
             | Self::NoCopy(_)
             | Self::OtherGame { .. }
             | Self::OtherAddresses
+            | Self::NoLongerOpen
             | Self::ChannelInTheWay(_)
             | Self::LostManifest(_)
             | Self::LostLive(_)

@@ -81,7 +81,7 @@ impl<'a> Listing<'a> {
         let served = BTreeSet::from_iter(ledger.channels().flat_map(|(_, it)| it.served()));
         let ways = super::ways_back::manifests(ledger);
         let kept = ledger.releases().filter(|it| !ways.contains(&it.0));
-        let mut listed = Vec::from_iter(kept.map(|(id, it)| Reverse((it.added_ms, it.number, id))));
+        let mut listed = Vec::from_iter(kept.map(|(id, it)| Reverse((it.turn, it.number, id))));
         let release_count = listed.len();
         if !all && release_count > LATEST_LISTED {
             let first_left_out = *listed.select_nth_unstable(LATEST_LISTED).1;
@@ -99,6 +99,7 @@ impl<'a> Listing<'a> {
         let channel = |(file, state)| (channel_name(file), ListedChannel::of(ledger, file, state));
         let pushes = ledger
             .open_pushes()
+            .filter(|(_, it)| it.run.is_some())
             .map(|(_, it)| ListedPush { version: &it.version, began_ms: it.began_ms });
         let keys = ledger.keys();
         let grants = keys
@@ -111,7 +112,7 @@ impl<'a> Listing<'a> {
             game: ledger.game().pin(),
             product: ledger.game().product(),
             origins: ledger.keys().running_origins().collect(),
-            channels: ledger.channels().map(channel).collect(),
+            channels: ledger.channels().filter(|(_, it)| !it.has_ended).map(channel).collect(),
             releases: releases.collect(),
             release_count,
             pushes: pushes.collect(),

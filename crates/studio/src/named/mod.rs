@@ -7,6 +7,9 @@
 //! | `releases/ID/release.manifest` | a release, with a copy beside it once it is amended or withdrawn |
 //! | `objects/PUSH/HH/HASH` | the objects that one push has brought |
 
+mod bases;
+mod end;
+mod guard;
 mod init;
 mod list;
 mod objects;
@@ -15,11 +18,17 @@ mod promote;
 mod prune;
 mod push;
 mod rollback;
+mod room;
 mod selected;
+mod turns;
 mod ways_back;
 
 use patchswarm_trust::{ChannelFile, KeptRelease, PatchId};
 
+pub use self::bases::BaseChoice;
+pub use self::end::end_channel;
+pub use self::guard::Losses;
+pub(crate) use self::guard::unlock_key;
 pub(crate) use self::init::repair;
 pub use self::init::{Init, Initialised, init};
 pub use self::list::{ListedChannel, ListedPush, ListedRelease, Listing};
@@ -27,8 +36,7 @@ pub(crate) use self::outage::{withdraw_at_the_origins, withdraw_by_name};
 pub use self::promote::{Destination, Promoted, PromotionState, promote};
 pub(crate) use self::promote::{Promoting, hand_over};
 pub use self::prune::{Prune, Pruned, prune};
-pub(crate) use self::push::unlock_key;
-pub use self::push::{BaseChoice, Push, Pushed, push};
+pub use self::push::{Push, Pushed, push};
 pub use self::rollback::{Rollback, RolledBack, rollback};
 pub(crate) use self::selected::Selected;
 pub use crate::error::NamedError;

@@ -6,10 +6,14 @@
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::unix_ms;
-use patchswarm_trust::{Draft, Identity, Ledger, Manifest, PatchId};
+use patchswarm_trust::{Draft, Identity, Ledger, PatchId};
+use patchswarm_update::Release;
 use serde::Serialize;
 
-use super::{NamedError, NamedStore, channel_file, channel_name, find_release, ways_back};
+use super::guard::{Guard, Losses};
+use super::{
+    NamedError, NamedStore, channel_file, channel_name, find_release, room, turns, ways_back,
+};
 use crate::change::{Changed, Delivery, Heard, OriginOutcome, Origins, Request, change_with};
 use crate::placing::{self, Placing};
 use crate::{Error, roster};
@@ -34,13 +38,15 @@ pub struct Destination {
 }
 
 impl Destination {
-    /// Fails if this is a rollout, and the channel has no other release than `patch` for the rest of its players.
-    pub(super) fn ensure_a_rest(
+    /// Fails if servers have no place for the release `patch`, or if this is a rollout and the channel has no other
+    /// release for the rest of its players.
+    pub(super) fn ensure_room(
         &self,
         draft: &Draft,
         file: &str,
         patch: Option<PatchId>,
     ) -> Result<(), NamedError> {
+        room::ensure_a_place(draft, file, (patch, self.percent))?;
         let live = draft.channel(file).and_then(|it| it.live);
         match live.filter(|it| draft.withdrawal(*it).is_none()) {
             _ if self.percent >= 100 => Ok(()),
@@ -62,7 +68,7 @@ pub enum PromotionState {
     Live,
     /// The channel names the release, but some origin lacks the change, or none serves the release yet.
     Pending,
-    /// A later push or a promotion changed the channel while this release was being pushed. This one is kept.
+    /// A command that began later has changed the channel. This release is kept.
     Superseded,
 }
 
@@ -92,17 +98,26 @@ pub struct Promoted {
 
 /// One release on its way to one channel.
 pub(crate) struct Promoting<'a> {
-    pub(crate) manifest: &'a Manifest,
+    pub(crate) release: &'a Release,
     pub(crate) destination: &'a Destination,
+    pub(crate) losses: &'a Losses,
     pub(crate) signer: &'a Identity,
-    /// For a push, the channel's [count of promotions](patchswarm_trust::ChannelState::promotions) when it began.
-    /// A push must undo neither a promotion since then, nor a later push that has overtaken it.
-    pub(crate) pushed_after: Option<u64>,
+    /// `None` for `promote`.
+    pub(crate) push: Option<Pushing>,
+}
+
+/// What only a push brings to its promotion.
+#[derive(Clone, Copy)]
+pub(crate) struct Pushing {
+    /// The release with which this run has compared the build.
+    pub(super) base: Option<PatchId>,
+    /// The number that the studio has given the release, and by which it yields to a higher one.
+    pub(super) number: Option<u64>,
 }
 
 enum Step {
     Placed,
-    Staged,
+    Staged { turn: u64 },
     Superseded,
 }
 
@@ -111,15 +126,22 @@ enum Step {
 pub fn promote(
     store: &mut NamedStore,
     version: &str,
-    destination: &Destination,
+    (destination, losses): (&Destination, &Losses),
     signer: &Identity,
     previous: Option<&Identity>,
 ) -> Result<Promoted, Error> {
     let ledger = store.ledger()?;
     store.ensure_channel_is_free(&ledger, &channel_file(&destination.channel)?)?;
-    let manifest = store.manifest(&ledger, find_release(ledger.releases(), version)?)?;
-    store.ensure_objects(&manifest, version, |_| true)?;
-    let promoting = Promoting { manifest: &manifest, destination, signer, pushed_after: None };
+    let patch = find_release(ledger.releases(), version)?;
+    // A release that the previous key has sealed opens only to that one.
+    let release = &match (store.release(&ledger, patch, signer)?, previous) {
+        (sealed, Some(previous)) if sealed.is_sealed() => {
+            store.release(&ledger, patch, previous)?
+        }
+        (release, _) => release,
+    };
+    store.ensure_objects(release.manifest(), version, |_| true)?;
+    let promoting = Promoting { release, destination, losses, signer, push: None };
     let commit = |draft: &mut Draft| previous.map_or(Ok(()), |it| hand_over(draft, it, signer));
     promoting.run(store, &mut Origins::default(), &commit)
 }
@@ -152,12 +174,17 @@ impl Promoting<'_> {
         let ledger = store.ledger()?;
         let (request, began) = (Request::new(self.signer, Delivery::AtOnce), Instant::now());
         let (mut commit, reader) = (Some(commit), store.reopened());
+        let &Self { signer, release, losses, .. } = self;
+        let guard = Guard { store: &reader, ledger: &ledger, signer, release, losses };
+        let mut first_turn = None;
         loop {
             let mut changed = change_with(origins, store, &request, |draft, heard| {
                 commit.map_or(Ok(()), |commit| commit(draft))?;
                 let before = draft.channel(&file).cloned().unwrap_or_default();
-                let step = self.step(draft, heard, &file, &placing)?;
+                let turn = first_turn.unwrap_or_else(|| self.turn(draft));
+                let step = self.step(draft, heard, (&file, turn), (&placing, &guard))?;
                 ways_back::offer(&reader, &ledger, draft, (&file, &before));
+                room::make(draft, release.manifest().id());
                 Ok(step)
             })?;
             commit = None;
@@ -166,55 +193,75 @@ impl Promoting<'_> {
                 .take()
                 .map_or(Ok(()), |it| Err(NamedError::Unpublished(it.into())))?;
             match changed.value {
-                Step::Staged => self.wait(store, origins, changed, began)?,
+                Step::Staged { turn } => {
+                    first_turn = Some(turn);
+                    self.wait(store, origins, changed, began)?;
+                }
                 Step::Placed | Step::Superseded => return Ok(self.outcome(changed, &file)),
             }
         }
+    }
+
+    /// A push has its release's turn in every run.
+    fn turn(&self, draft: &Draft) -> u64 {
+        let pushed = self.push.and(draft.release(self.release.manifest().id()));
+        pushed.map_or(draft.turn(), |it| it.turn)
     }
 
     fn step(
         &self,
         draft: &mut Draft,
         heard: &Heard,
-        file: &str,
-        placing: &Placing,
+        (file, turn): (&str, u64),
+        (placing, guard): (&Placing, &Guard),
     ) -> Result<Step, Error> {
-        let patch = self.manifest.id();
+        let (manifest, percent) = (self.release.manifest(), self.destination.percent.min(100));
+        let patch = manifest.id();
         placing::ensure_stands(draft, patch)?;
         let entry =
             draft.release(patch).ok_or_else(|| NamedError::NoSuchRelease(patch.to_string()))?;
-        let mut keys =
-            self.manifest.origin_keys().chain([self.manifest.terms().admission, entry.signer]);
+        let mut keys = manifest.origin_keys().chain([manifest.terms().admission, entry.signer]);
         if keys.any(|key| draft.keys().revoked.contains(&key)) {
             return Err(NamedError::StoppedRelease(entry.version.into()).into());
         }
-        let mut state = draft.channel(file).cloned().unwrap_or_default();
-        let other = state.next.or(state.live);
-        let other = other.filter(|it| *it != patch && draft.withdrawal(*it).is_none());
-        if let Some((live, promotions)) =
-            other.and_then(|it| draft.release(it)).zip(self.pushed_after)
-            && (live.number > entry.number || state.promotions > promotions)
-        {
+        let state = draft.channel(file).cloned().unwrap_or_default();
+        let is_overtaken =
+            turns::is_overtaken(draft, file, turn) || self.is_outnumbered(draft, file);
+        // A push never lowers a share, nor ends the rollout that has begun beside its release.
+        let is_done = state.share_of(patch).is_some_and(|it| it >= percent);
+        if is_done && (self.push.is_some() || is_overtaken) {
+            roster::apply_to(draft, manifest);
+            return Ok(Step::Placed);
+        } else if is_overtaken {
             return Ok(Step::Superseded);
         }
-        self.destination.ensure_a_rest(draft, file, Some(patch))?;
-        roster::apply_to(draft, self.manifest);
+        self.destination.ensure_room(draft, file, Some(patch))?;
+        guard.check(draft, &state, self.push.and_then(|it| it.base))?;
+        roster::apply_to(draft, manifest);
         if state.names(patch) || self.is_ready(&heard.reports, file) {
-            if state.live != Some(patch) && self.pushed_after.is_none() {
-                state.promotions = state.promotions.saturating_add(1);
-                draft.set_channel(file, state);
-            }
-            match self.destination.percent {
-                100.. => placing::put(draft, file, patch, placing, unix_ms()),
-                percent => placing::roll_out(draft, file, (patch, percent), placing, unix_ms()),
+            match percent {
+                100 => placing::put(draft, file, patch, placing, unix_ms()),
+                _ => placing::roll_out(draft, file, (patch, percent), placing, unix_ms()),
             }?;
+            // Ending a rollout is no reason for a hotfix that is on its way to yield.
+            if state.live != Some(patch) {
+                placing::edit(draft, file, |it| it.turn = turn);
+            }
             return Ok(Step::Placed);
         } else if !state.serves(patch) {
-            state.earlier.truncate(patchswarm_trust::LISTED_MAX - 1);
-            state.earlier.push(patch);
-            draft.set_channel(file, state);
+            placing::edit(draft, file, |it| {
+                it.earlier.truncate(patchswarm_trust::LISTED_MAX - 1);
+                it.earlier.push(patch);
+            });
         }
-        Ok(Step::Staged)
+        Ok(Step::Staged { turn })
+    }
+
+    fn is_outnumbered(&self, draft: &Draft, file: &str) -> bool {
+        let latest = draft.channel(file).and_then(|it| it.next.or(it.live));
+        let latest =
+            latest.filter(|it| draft.withdrawal(*it).is_none()).and_then(|it| draft.release(it));
+        latest.zip(self.push.and_then(|it| it.number)).is_some_and(|(it, own)| it.number > own)
     }
 
     /// Waiting is of no use if no origin that follows the channel answers.
@@ -223,7 +270,7 @@ impl Promoting<'_> {
     }
 
     fn is_served(&self, answers: &[OriginOutcome]) -> bool {
-        answers.iter().any(|it| it.served.contains(&self.manifest.id()))
+        answers.iter().any(|it| it.served.contains(&self.release.manifest().id()))
     }
 
     /// Returns once the next step is worth trying.
@@ -234,7 +281,8 @@ impl Promoting<'_> {
         staged: Changed<Step>,
         began: Instant,
     ) -> Result<(), Error> {
-        let (patch, file) = (self.manifest.id(), channel_file(&self.destination.channel)?);
+        let (patch, file) =
+            (self.release.manifest().id(), channel_file(&self.destination.channel)?);
         let is_staged = |it: &Ledger| {
             it.withdrawal(patch).is_none() && it.channel(&file).is_some_and(|it| it.serves(patch))
         };
@@ -256,13 +304,14 @@ impl Promoting<'_> {
     }
 
     fn version(&self, ledger: &Ledger) -> String {
-        ledger.release(self.manifest.id()).map(|it| it.version.into()).unwrap_or_default()
+        ledger.release(self.release.manifest().id()).map(|it| it.version.into()).unwrap_or_default()
     }
 
     fn outcome(&self, changed: Changed<Step>, file: &str) -> Promoted {
-        let (patch, is_confirmed) = (self.manifest.id(), changed.is_confirmed());
+        let (patch, is_confirmed) = (self.release.manifest().id(), changed.is_confirmed());
         // Folding a fork may have left the channel with another release, or with none.
         let is_named = changed.ledger.channel(file).is_some_and(|it| it.names(patch));
+        let share = changed.ledger.channel(file).and_then(|it| it.share_of(patch));
         let is_served = self.is_served(&changed.receipts)
             || changed.ledger.keys().running_origins().count() == 0;
         let state = match changed.value {
@@ -275,7 +324,7 @@ impl Promoting<'_> {
             patch,
             version,
             channel,
-            percent: self.destination.percent.min(100),
+            percent: share.unwrap_or(self.destination.percent.min(100)),
             state,
             is_confirmed,
             receipts: changed.receipts,
@@ -325,7 +374,7 @@ impl NamedStore {
     /// A new channel's file must not replace another game's, or one that was never imported.
     pub(crate) fn ensure_channel_is_free(&self, ledger: &Ledger, file: &str) -> Result<(), Error> {
         // Some file systems would take the two for one file.
-        let mut names = ledger.channels().map(|(name, _)| name);
+        let mut names = ledger.channels().filter(|(_, it)| !it.has_ended).map(|(name, _)| name);
         if let Some(twin) =
             names.find(|it| ledger.channel(file).is_none() && it.eq_ignore_ascii_case(file))
         {

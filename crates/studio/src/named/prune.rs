@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use patchswarm_runtime::unix_ms;
-use patchswarm_trust::{ChangeId, Draft, Hint, Identity, Ledger, Manifest, PatchId, ReleaseEntry};
+use patchswarm_trust::{
+    ChangeId, Draft, Hint, Identity, Ledger, Manifest, OpenPush, PatchId, ReleaseEntry,
+};
 use patchswarm_update::Release;
 use serde::Serialize;
 
@@ -90,16 +92,16 @@ impl Prune {
         let mut pruned = Pruned::default();
         let stale =
             draft.open_pushes().filter(|it| is_older(it.1.began_ms, self.grace.max(PUSH_LIFE_MIN)));
-        for (id, version) in Vec::from_iter(stale.map(|(id, it)| (id, it.version.clone()))) {
+        for (id, push) in Vec::from_iter(stale.map(|(id, it)| (id, it.clone()))) {
             draft.close_push(id);
-            pruned.abandoned.push(version);
+            pruned.abandoned.extend(push.run.and(Some(push.version)));
         }
 
         let ways = BTreeSet::from_iter(
             draft.releases().flat_map(|it| it.1.ways_back()).map(|it| it.manifest),
         );
         let mut all = Vec::from_iter(draft.releases().map(|(id, it)| (id, it.to_entry())));
-        all.sort_by_key(|(_, it)| Reverse((it.number, it.added_ms)));
+        all.sort_by_key(|(_, it)| Reverse((it.turn, it.number)));
         let standing = all
             .iter()
             .map(|it| it.0)
@@ -111,7 +113,13 @@ impl Prune {
                 .map(|it| it.0),
         );
         kept.extend(draft.channels().flat_map(|(_, it)| it.served()));
-        kept.extend(draft.open_pushes().filter_map(|it| it.1.base));
+        // A revocation may have signed a base again, and its objects are then listed under the new id.
+        let bases = BTreeSet::from_iter(running(draft).filter_map(|it| it.1.base));
+        let is_a_base = |(id, it): &&(PatchId, ReleaseEntry)| {
+            bases.contains(id)
+                || !ways.contains(id) && it.predecessors.iter().any(|old| bases.contains(old))
+        };
+        kept.extend(all.iter().filter(is_a_base).map(|it| it.0));
 
         for (id, entry) in all {
             if kept.contains(&id) {
@@ -171,12 +179,17 @@ impl Needs {
     }
 }
 
+/// The pushes that may still commit what they have uploaded.
+fn running(draft: &Draft) -> impl Iterator<Item = (ChangeId, &OpenPush)> {
+    draft.open_pushes().filter(|it| it.1.run.is_some())
+}
+
 /// Whether this is the folder of a push that the ledger has seen begin and end. Any other may be written to again, or
 /// be that of a release which a restored ledger has lost.
 fn has_ended(folder: &str, draft: &Draft) -> bool {
     let push =
         hex::FromHex::from_hex(folder).ok().map(ChangeId).filter(|it| it.to_string() == folder);
-    push.is_some_and(|push| draft.has_seen(push) && draft.open_pushes().all(|it| it.0 != push))
+    push.is_some_and(|push| draft.has_seen(push) && running(draft).all(|it| it.0 != push))
 }
 
 fn is_unused_object(name: &str, draft: &Draft, needs: &Needs) -> bool {
@@ -200,8 +213,8 @@ fn unused_manifests(
     }
     needs.manifests.iter().for_each(|it| _ = by_manifest.remove(&Hint::default_location(*it)));
     // A push and a revocation each write a manifest before they enter it.
-    let is_any_due = draft.open_pushes().next().is_some()
-        || draft.releases().any(|it| draft.awaits_reissue(it.0));
+    let is_any_due =
+        running(draft).next().is_some() || draft.releases().any(|it| draft.awaits_reissue(it.0));
     let is_unused = |manifest: Manifest| {
         let folders = BTreeSet::from_iter(
             (0..manifest.layout().generations()).map(|it| manifest.object_folder(it)),

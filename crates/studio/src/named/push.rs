@@ -4,22 +4,31 @@
 //! folder that has the entry's id for its name, and it commits only if the entry is still there.
 
 use std::collections::HashMap;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use patchswarm_runtime::files::FileContext;
+use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_runtime::{Code, unix_ms, without_password};
+use patchswarm_store::ServiceSettings;
 use patchswarm_trust::{
-    ChangeId, Deadline, Draft, Hint, Identity, Ledger, Manifest, OpenPush, PatchId, Salt, Terms,
-    UnlockKey, WayBack,
+    Access, ChangeId, Deadline, Draft, Hint, Identity, KeptRelease, Ledger, Manifest, OpenPush,
+    PatchId, ReleaseEntry, Terms, WayBack,
 };
 use patchswarm_update::{Base, Mistake, ObjectSource, Recipe, Release, Watcher};
 
+use super::bases::{self, BaseChoice, Bases};
+use super::guard::{Losses, unlock_key};
 use super::objects::{BaseObjects, Scratch};
-use super::promote::{Destination, Promoted, Promoting};
-use super::{NamedError, NamedStore, channel_file, channel_name, find_release, ways_back};
+use super::promote::{Destination, Promoted, Promoting, Pushing};
+use super::turns::{self, Entered};
+use super::{NamedError, NamedStore, channel_file, ways_back};
 use crate::change::{Delivery, Origins, Request, change_with};
+use crate::paths::unless_forbidden;
 use crate::{Error, LaunchOptions, RecipeOptions, Summary, placing};
+
+/// A shorter text may be in any file by chance.
+const TOKEN_LEN_MIN: usize = 16;
 
 /// What to push, and where.
 #[derive(Clone, Debug)]
@@ -38,19 +47,10 @@ pub struct Push {
     pub max_skew: Option<Duration>,
     /// See [`Terms::deadline`].
     pub deadline: Option<Deadline>,
+    /// The folder of the key that signs. No file of the build may hold one of the service's tokens that lie there.
+    pub key_folder: PathBuf,
     /// The channel.
     pub destination: Destination,
-}
-
-/// The release on which a push builds.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum BaseChoice {
-    /// The channel's latest release or, for a new channel, the earliest that is live on any.
-    Usual,
-    /// The release with this version's name or id.
-    Named(String),
-    /// The whole build is uploaded, and has deltas only from [`Recipe::from`].
-    Nothing,
 }
 
 /// The outcome of a push.
@@ -83,8 +83,9 @@ pub fn push(
     signer: &Identity,
     watcher: Watcher,
 ) -> Result<Pushed, Error> {
+    let tokens = tokens_in(&push.key_folder)?;
     let recipe =
-        Recipe { block_len: push.block_len, ..push.recipe.recipe(&store.settings.product) };
+        Recipe { block_len: push.block_len, tokens, ..push.recipe.recipe(&store.settings.product) };
     let (version, file) = (&recipe.version.clone(), channel_file(&push.destination.channel)?);
     if version.is_empty() || !super::is_a_name(version) {
         return Err(NamedError::VersionName.into());
@@ -92,6 +93,12 @@ pub fn push(
     push.recipe.build.metadata().to("read", &push.recipe.build)?;
     let ledger = store.ledger()?;
     store.ensure_channel_is_free(&ledger, &file)?;
+    // A job may have the settings of a branch from before the game was closed.
+    if store.settings.open
+        && ledger.keys().store.as_ref().is_some_and(|it| it.access != Access::Open)
+    {
+        return Err(NamedError::NoLongerOpen.into());
+    }
     // A seal's key follows from the signer's, so the owner could never unlock the release.
     if push.recipe.sealed {
         crate::subject::ensure_not_granted(&ledger, signer)?;
@@ -100,75 +107,88 @@ pub fn push(
     let namesakes = ledger.releases().filter(|(_, it)| it.version == version);
     match namesakes.max_by_key(|(_, it)| it.number) {
         Some((patch, _)) => job.resume(store, &ledger, patch),
-        None => job.run(store),
+        None => job.run(store, &ledger),
     }
 }
 
-/// The key of a sealed push follows from the key that signed it, so a runner that vanishes loses nothing.
-pub(crate) fn unlock_key(signer: &Identity, salt: Salt) -> UnlockKey {
-    let material = [&signer.to_bytes()[..], &salt].concat();
-    UnlockKey(blake3::derive_key("patchswarm 1 unlock key of a push", &material))
-}
-
 impl Job<'_> {
-    fn run(&mut self, store: &mut NamedStore) -> Result<Pushed, Error> {
+    fn run(&mut self, store: &mut NamedStore, known: &Ledger) -> Result<Pushed, Error> {
         let (push, request) = (self.push, Request::new(self.signer, Delivery::Skip));
-        let version = &self.recipe.version.clone();
-        let entered = change_with(&mut self.origins, store, &request, |draft, _| {
+        let (version, reader) = (&self.recipe.version.clone(), store.reopened());
+        let bases = Bases {
+            store: &reader,
+            ledger: known,
+            file: &self.file,
+            is_sealed: push.recipe.sealed,
+            is_forced: push.recipe.force,
+        };
+        let changed = change_with(&mut self.origins, store, &request, |draft, _| {
             ensure_version_is_free(draft, version)?;
-            push.destination.ensure_a_rest(draft, &self.file, None)?;
-            // Another push may have finished since this one started, on a machine whose clock is ahead.
-            let highest = draft.releases().map(|(_, it)| it.number).max().unwrap_or(0);
-            let number = push.recipe.number.unwrap_or(unix_ms().max(highest.saturating_add(1)));
-            ensure_no_step_back(draft, &self.file, version, number, None)?;
-            // An earlier run of this push was killed, or is stuck and must not commit beside this one.
-            let earlier = draft.open_pushes().filter(|(_, it)| it.version == *version);
-            for stale in Vec::from_iter(earlier.map(|(id, _)| id)) {
-                draft.close_push(stale);
-            }
-            let base = push.base.choose(draft, &self.file)?;
-            draft.open_push(OpenPush { version: version.clone(), base, began_ms: unix_ms() });
-            Ok((draft.change(), base, number))
+            push.destination.ensure_room(draft, bases.file, None)?;
+            turns::enter(draft, (version, push.recipe.number), (&bases, &push.base))
         })?;
-        let (id, base, number) = entered.value;
-        self.recipe.number = number;
-        let (release, recipe, ways_back) = self
-            .upload(store, &entered.ledger, id, base)
-            .inspect_err(|error| self.abandon(store, id, error))?;
+        self.recipe.number = changed.value.entry.number;
+        self.finish(store, &changed.ledger, &changed.value)
+            .inspect_err(|error| self.abandon(store, &changed.value, error))
+    }
+
+    fn finish(
+        &mut self,
+        store: &mut NamedStore,
+        ledger: &Ledger,
+        entered: &Entered,
+    ) -> Result<Pushed, Error> {
+        let (release, recipe, ways_back) = self.upload(store, ledger, entered)?;
         if !release.manifest().terms().origins.is_empty() {
             (self.watcher)("waiting for an origin", 0, 0);
         }
-        let promoting = Promoting {
-            manifest: release.manifest(),
-            destination: &push.destination,
-            signer: self.signer,
-            pushed_after: Some(self.promotions_in(&entered.ledger)),
-        };
-        let promoted = promoting.run(store, &mut self.origins, &|draft| {
-            if !draft.close_push(id) {
-                return Err(NamedError::NotEntered(version.clone()).into());
-            }
+        let (patch, version) = (release.manifest().id(), &recipe.version);
+        let promoted = self.promote(store, (&release, entered.entry.base), &|draft| {
+            let entry =
+                entered.close(draft).ok_or_else(|| NamedError::NotEntered(version.clone()))?;
             ensure_version_is_free(draft, version)?;
             placing::enter(draft, &release, unix_ms());
+            if let Some(new) = draft.release(patch).map(KeptRelease::to_entry) {
+                draft.set_release(patch, ReleaseEntry { turn: entry.turn, ..new });
+            }
             ways_back.iter().for_each(|(to, way)| ways_back::note(draft, *to, *way));
             Ok(())
         })?;
         Ok(Pushed { summary: summary(store, &release, &recipe), promoted })
     }
 
-    fn promotions_in(&self, ledger: &Ledger) -> u64 {
-        ledger.channel(&self.file).map_or(0, |it| it.promotions)
+    fn promote(
+        &mut self,
+        store: &mut NamedStore,
+        (release, base): (&Release, Option<PatchId>),
+        commit: &dyn Fn(&mut Draft) -> Result<(), Error>,
+    ) -> Result<Promoted, Error> {
+        let Push { destination, recipe, .. } = self.push;
+        let drop = [&recipe.drop[..], &recipe.exclude, &store.settings.exclude].concat();
+        let losses = &Losses { drop, force: recipe.force };
+        let push = Some(Pushing { base, number: recipe.number });
+        let promoting = Promoting { release, destination, losses, signer: self.signer, push };
+        promoting.run(store, &mut self.origins, commit)
     }
 
     fn upload(
         &self,
         store: &NamedStore,
         ledger: &Ledger,
-        id: ChangeId,
-        base: Option<PatchId>,
+        entered: &Entered,
     ) -> Result<(Release, Recipe, WaysBack), Error> {
-        let scratch = Scratch::new()?;
-        let recipe = self.recipe(store, ledger, base, &scratch)?;
+        let (scratch, id) = (Scratch::new()?, entered.id);
+        let mut recipe = self.recipe(store, ledger, entered.entry.base, &scratch)?;
+        // What has overtaken this push is no forerunner of it. A later promotion compares the two.
+        if !entered.is_overtaken {
+            self.follow_the_players(store, ledger, &mut recipe)?;
+        }
+        let excluding =
+            recipe.followed().filter(|it| it.index().wishes.excludes && recipe.exclude.is_empty());
+        let unknown = Vec::from_iter(
+            excluding.map(|it| Mistake::ExclusionsUnknown(it.index().version.clone())),
+        );
+        recipe.mistakes.extend(unknown);
         let made = recipe.make(
             &scratch.objects(),
             self.terms(store, ledger, &recipe)?,
@@ -181,7 +201,7 @@ impl Job<'_> {
         let release = Release::maybe_sealed(manifest, recipe.seal)?;
 
         let mut ways = Vec::new();
-        for to in ways_back::destinations(ledger, &self.file, recipe.number) {
+        for to in ways_back::destinations(store, ledger, (&self.file, &release))? {
             match self.upload_way_back(store, ledger, (&recipe, &release, to), id, &scratch) {
                 Ok(manifest) => {
                     let from = release.manifest().id();
@@ -256,8 +276,7 @@ impl Job<'_> {
     ) -> Result<Pushed, Error> {
         let (version, draft) = (&self.recipe.version, Draft::after(ledger, ledger.change()));
         placing::ensure_stands(&draft, patch)?;
-        let number = ledger.release(patch).map_or(0, |it| it.number);
-        ensure_no_step_back(&draft, &self.file, version, number, Some(patch))?;
+        turns::ensure_no_step_back(&draft, &self.file, (patch, self.push.destination.percent))?;
 
         let scratch = Scratch::new()?;
         let recipe = self.recipe(store, ledger, Some(patch), &scratch)?;
@@ -276,22 +295,23 @@ impl Job<'_> {
             return Err(NamedError::VersionTaken(version.clone()).into());
         }
         store.ensure_objects(release.manifest(), version, |_| true)?;
-        let promoting = Promoting {
-            manifest: release.manifest(),
-            destination: &self.push.destination,
-            signer: self.signer,
-            pushed_after: Some(self.promotions_in(ledger)),
-        };
-        let promoted = promoting.run(store, &mut self.origins, &|_| Ok(()))?;
+        let promoted = self.promote(store, (&release, None), &|_| Ok(()))?;
         Ok(Pushed { summary: summary(store, &release, &recipe), promoted })
     }
 
-    /// Takes a failed push out of the ledger. If that fails too, the entry is harmless, and a retry replaces it.
-    fn abandon(&mut self, store: &mut NamedStore, id: ChangeId, cause: &Error) {
+    /// Lets `prune` have what a failed run has uploaded. The push keeps its turn for a second run, unless it
+    /// was refused, and so cannot succeed as it is. If this fails too, the entry is as that of a killed run.
+    fn abandon(&mut self, store: &mut NamedStore, entered: &Entered, cause: &Error) {
         if cause.code() != Code::Network {
             let request = Request::new(self.signer, Delivery::Skip);
-            change_with(&mut self.origins, store, &request, |draft, _| Ok(draft.close_push(id)))
-                .ok();
+            let is_refused = matches!(cause.code(), Code::Usage | Code::Conflict);
+            let edit = |draft: &mut Draft, _: &_| {
+                if let Some(entry) = entered.close(draft).filter(|_| !is_refused) {
+                    draft.set_push(entered.id, OpenPush { run: None, base: None, ..entry });
+                }
+                Ok(())
+            };
+            change_with(&mut self.origins, store, &request, edit).ok();
         }
     }
 
@@ -302,34 +322,52 @@ impl Job<'_> {
         base: Option<PatchId>,
         scratch: &Scratch,
     ) -> Result<Recipe, Error> {
-        let open = |patch| {
-            let manifest = store.manifest(ledger, patch)?;
-            let key = unlock_key(self.signer, manifest.salt());
-            Ok::<_, Error>(Release::maybe_sealed(manifest, Some(key))?)
-        };
         let mut recipe = self.recipe.clone();
         recipe.exclude.splice(..0, store.settings.exclude.iter().cloned());
         recipe.seal = self.push.recipe.sealed.then(|| unlock_key(self.signer, recipe.salt));
         recipe.scratch = Some(scratch.path().into());
-        let base_release = base.map(open).transpose()?;
+        let base_release = base.map(|it| store.release(ledger, it, self.signer)).transpose()?;
         recipe.base_source = base_release.as_ref().map(|it| base_objects(store, it, scratch));
         recipe.base = base_release.map(|release| Base { release, folders: Vec::new() });
-        // The guards compare the build with what the channel's players have, whatever the base.
-        let live = ledger.channel(&self.file).and_then(|it| it.live).filter(|it| Some(*it) != base);
-        recipe.earlier = match live.map(open).transpose() {
-            Err(error @ Error::Named(_)) => {
-                recipe.mistakes.push(Mistake::LastReleaseUnknown(error.to_string()));
-                None
-            }
-            opened => opened?,
-        };
-        let excluding =
-            recipe.followed().filter(|it| it.index().wishes.excludes && recipe.exclude.is_empty());
-        let unknown = Vec::from_iter(
-            excluding.map(|it| Mistake::ExclusionsUnknown(it.index().version.clone())),
-        );
-        recipe.mistakes.extend(unknown);
         Ok(recipe)
+    }
+
+    /// Has the build inherit from what its players have, whatever the base: the channel's own release, or else the one
+    /// that it may go on to replace. If the build has not caught up with that, the promotion's guard has the last word.
+    fn follow_the_players(
+        &self,
+        store: &NamedStore,
+        ledger: &Ledger,
+        recipe: &mut Recipe,
+    ) -> Result<(), Error> {
+        let base = recipe.base.as_ref().map(|it| it.release.manifest().id());
+        let own = ledger.channel(&self.file).and_then(|it| it.live).filter(|it| Some(*it) != base);
+        let known = Draft::after(ledger, ledger.change());
+        let other = bases::players_release(&known, &self.file);
+        let number = |patch| ledger.release(patch).map(|it| it.number);
+        let is_between =
+            |it: &PatchId| number(*it) > base.and_then(number) && number(*it) < Some(recipe.number);
+        let other = other.filter(|it| is_between(it) && self.push.base == BaseChoice::Usual);
+        let Some(patch) = own.or(other) else { return Ok(()) };
+        match store.release(ledger, patch, self.signer) {
+            Err(error @ Error::Named(_)) => {
+                recipe.mistakes.extend(own.map(|_| Mistake::LastReleaseUnknown(error.to_string())));
+            }
+            Err(error) => return Err(error),
+            Ok(earlier) if own.is_none() && earlier.is_secret() => {}
+            Ok(earlier) if bases::is_distrusted(&known, patch) => {
+                let is_lost =
+                    base.is_none() && recipe.keep.is_empty() && !earlier.index().kept.is_empty();
+                let mistake = || Mistake::LastReleaseUnknown("its key has been revoked".into());
+                recipe.mistakes.extend(is_lost.then(mistake));
+            }
+            Ok(earlier) => {
+                let is_followed =
+                    base.is_none() || !is_between(&patch) || recipe.has_caught_up_with(&earlier)?;
+                recipe.earlier = is_followed.then_some(earlier);
+            }
+        }
+        Ok(())
     }
 
     fn terms(&self, store: &NamedStore, ledger: &Ledger, recipe: &Recipe) -> Result<Terms, Error> {
@@ -352,19 +390,15 @@ impl Job<'_> {
     }
 }
 
-impl BaseChoice {
-    fn choose(&self, draft: &Draft, file: &str) -> Result<Option<PatchId>, Error> {
-        let number = |patch: &PatchId| draft.release(*patch).map(|it| it.number);
-        // The earliest is what most players have, and shows nothing of a beta.
-        let earliest = || draft.channels().filter_map(|(_, it)| it.live).min_by_key(number);
-        let own =
-            draft.channel(file).and_then(|it| it.next.or(it.live).or(it.former.first().copied()));
-        Ok(match self {
-            Self::Usual => own.or_else(earliest),
-            Self::Named(name) => Some(find_release(draft.releases(), name)?),
-            Self::Nothing => None,
-        })
+/// A job that pushes may be kept from the tokens on purpose.
+fn tokens_in(folder: &Path) -> Result<Vec<String>, Error> {
+    let mut tokens = Vec::new();
+    for path in ServiceSettings::TOKEN_FILES.map(|it| folder.join(it)) {
+        let read = unless_forbidden(files::if_present(std::fs::read(&path)).to("read", &path))?;
+        tokens.extend(read.map(|it| files::text(&it).trim().to_owned()));
     }
+    tokens.retain(|it| it.len() >= TOKEN_LEN_MIN);
+    Ok(tokens)
 }
 
 fn base_objects(store: &NamedStore, base: &Release, scratch: &Scratch) -> Arc<dyn ObjectSource> {
@@ -380,22 +414,4 @@ fn summary(store: &NamedStore, release: &Release, recipe: &Recipe) -> Summary {
 fn ensure_version_is_free(draft: &Draft, version: &str) -> Result<(), NamedError> {
     let is_taken = draft.releases().any(|(_, it)| it.version == version);
     if is_taken { Err(NamedError::VersionTaken(version.into())) } else { Ok(()) }
-}
-
-/// An old job that is run again must not undo the releases after its own. Numbers alone do not show those, since a
-/// promotion may have replaced the `stored` release with one that was pushed before it.
-fn ensure_no_step_back(
-    draft: &Draft,
-    file: &str,
-    version: &str,
-    number: u64,
-    stored: Option<PatchId>,
-) -> Result<(), NamedError> {
-    let Some(state) = draft.channel(file) else { return Ok(()) };
-    let was_replaced = stored.is_some_and(|it| state.former.contains(&it));
-    let standing = state.live.filter(|it| draft.withdrawal(*it).is_none());
-    let live = standing.and_then(|it| draft.release(it));
-    let Some(live) = live.filter(|it| was_replaced || it.number > number) else { return Ok(()) };
-    let (version, channel) = (version.into(), channel_name(file).into());
-    Err(NamedError::OlderThanLive { version, channel, live: live.version.into() })
 }

@@ -5,10 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use patchswarm_trust::{ChannelState, Draft, Identity, Manifest, PatchId, Statement};
+use patchswarm_trust::{
+    ChannelState, Draft, Identity, LastRollback, Ledger, Manifest, PatchId, Statement,
+};
 use serde::Serialize;
 
-use super::{NamedError, NamedStore, channel_file, channel_name, find_release, ways_back};
+use super::bases::is_distrusted;
+use super::{NamedError, NamedStore, channel_file, channel_name, find_release, room, ways_back};
+use crate::change::{Delivery, Heard, Request, change};
 use crate::placing::{self, version_of};
 use crate::telling::{Act, Announcement};
 use crate::{Error, roster};
@@ -51,16 +55,14 @@ pub fn rollback(
     let (file, ledger) = (channel_file(&rollback.channel)?, store.ledger()?);
     let known = Draft::after(&ledger, ledger.change());
     let patch = rollback.target(&known, &file)?;
-    let (manifest, version) = (store.manifest(&ledger, patch)?, version_of(&known, patch));
-    let steps = steps_back(&known, patch).into_values().flatten();
-    let earlier = steps.map(|it| store.manifest(&ledger, it)).collect::<Result<Vec<_>, _>>()?;
+    let (manifest, version) =
+        (manifest_unless_lost(store, &ledger, patch)?, version_of(&known, patch));
     let reason = rollback.reason.as_deref().unwrap_or("it has been rolled back");
     let withdrawal = Statement::withdrawal(patch, signer, reason)?;
     store.concerning(patch);
 
-    let act = Act { manifest: &manifest, signer, peers: &[], live_on: None };
     let reader = store.reopened();
-    let changed = act.change(store, |draft, _| {
+    let edit = |draft: &mut Draft, _: &Heard| {
         // A hotfix may have gone live meanwhile, or the origins may know more than a restored store.
         if rollback.target(draft, &file)? != patch {
             return Err(NamedError::RollbackOvertaken(rollback.channel.clone()).into());
@@ -69,19 +71,33 @@ pub fn rollback(
         draft.withdraw(patch, withdrawal.clone());
         for (file, to) in &steps {
             let before = draft.channel(file).cloned().unwrap_or_default();
-            to.iter().try_for_each(|to| step_back(draft, file, *to, &earlier))?;
+            if let Some(to) = *to {
+                step_back((&reader, &ledger), draft, file, (patch, to))?;
+            }
             ways_back::offer(&reader, &ledger, draft, (file, &before));
         }
+        room::make(draft, patch);
         let repeated = was_withdrawn && steps.values().all(Option::is_none);
         let standing = |file: &String| draft.channel(file)?.live.filter(|it| *it != patch);
         let live = |file: &String| {
             (channel_name(file).to_owned(), standing(file).map(|it| version_of(draft, it)))
         };
         Ok((repeated, BTreeMap::from_iter(steps.keys().chain([&file]).map(live))))
-    })?;
-    let ((repeated, channels), mut announcement) = act.announce(changed)?;
-    let origins = roster::origins_of(&manifest, &announcement.ledger);
-    announcement.fail(announcement.lack_of_receipts(&origins));
+    };
+    let ((repeated, channels), mut announcement) = match &manifest {
+        Some(manifest) => {
+            let act = Act { manifest, signer, peers: &[], live_on: None };
+            let (value, mut announcement) = act.announce(act.change(store, edit)?)?;
+            let origins = roster::origins_of(manifest, &announcement.ledger);
+            announcement.fail(announcement.lack_of_receipts(&origins));
+            (value, announcement)
+        }
+        None => Announcement::of_the_roster(change(
+            store,
+            &Request::new(signer, Delivery::AtOnce),
+            edit,
+        )?),
+    };
     announcement.failure = announcement.failure.take().map(|cause| {
         let (channel, version) = (rollback.channel.clone(), version.clone());
         NamedError::RollbackUnconfirmed { cause: cause.into(), channel, version }.into()
@@ -98,13 +114,16 @@ impl Rollback {
         let channel = || self.channel.clone();
         let state = draft.channel(file).ok_or_else(|| NamedError::NothingLive(channel()))?;
         let live = state.live.ok_or_else(|| NamedError::NothingLive(channel()))?;
-        let last = last_rollback(draft, state).filter(|_| state.next.is_none());
+        // A rollout, or a live release that has been withdrawn since, is what a rollback must leave.
+        let last = state
+            .last_rollback
+            .filter(|_| state.next.is_none() && !draft.is_withdrawn_for_good(live));
         let target = match (&self.release, last) {
             (Some(name), _) => find_release(draft.releases(), name)?,
             (None, None) => state.next.unwrap_or(live),
-            (None, Some(last)) => {
+            (None, Some(LastRollback { patch: last, is_in_doubt })) => {
                 let given = draft.withdrawal(last).and_then(|it| it.reason_for(last));
-                if self.reason.as_deref().is_some_and(|it| Some(it) != given) {
+                if is_in_doubt || self.reason.as_deref().is_some_and(|it| Some(it) != given) {
                     let (last, live) = (version_of(draft, last), version_of(draft, live));
                     return Err(NamedError::RolledBackAlready { channel: channel(), last, live });
                 }
@@ -128,42 +147,52 @@ impl Rollback {
     }
 }
 
-/// The withdrawn release from which the channel's last promotion stepped back, if it did.
-fn last_rollback(draft: &Draft, state: &ChannelState) -> Option<PatchId> {
-    // A release that has been signed again has no entry under its old id.
-    let (live, last) =
-        (state.live?, *state.former.iter().find(|it| draft.release(**it).is_some())?);
-    let is_one = draft.withdrawal(last).is_some()
-        && !draft.awaits_reissue(last)
-        && draft.release(last)?.number > draft.release(live)?.number;
-    // A live release that has been withdrawn since is what a rollback must leave.
-    (is_one && draft.withdrawal(live).is_none()).then_some(last)
-}
-
 /// The last of the channel's [older releases](placing::older_releases) that still stands.
 fn release_before(draft: &Draft, state: &ChannelState) -> Option<PatchId> {
-    let is_revoked =
-        |patch| draft.release(patch).is_some_and(|it| draft.keys().revoked.contains(&it.signer));
     placing::older_releases(draft, state)
-        .find(|it| draft.withdrawal(*it).is_none() && !is_revoked(*it))
+        .find(|it| draft.withdrawal(*it).is_none() && !is_distrusted(draft, *it))
 }
 
 /// Where each channel goes on which this release is live, or is being rolled out.
 fn steps_back(draft: &Draft, patch: PatchId) -> BTreeMap<String, Option<PatchId>> {
     let having = draft.channels().filter(|(_, it)| [it.live, it.next].contains(&Some(patch)));
     let step = |state: &ChannelState| match state.live.filter(|_| state.next == Some(patch)) {
-        Some(live) if draft.withdrawal(live).is_none() => Some(live),
+        Some(live) if !draft.is_withdrawn_for_good(live) => Some(live),
         _ => release_before(draft, state),
     };
     having.map(|(file, state)| (file.into(), step(state))).collect()
 }
 
+/// Takes a channel `from` a withdrawn release `to` another. The store is read under the `ledger`.
 fn step_back(
+    (store, ledger): (&NamedStore, &Ledger),
     draft: &mut Draft,
     file: &str,
-    to: PatchId,
-    manifests: &[Manifest],
+    (from, to): (PatchId, PatchId),
 ) -> Result<(), Error> {
-    manifests.iter().filter(|it| it.id() == to).for_each(|it| roster::apply_to(draft, it));
-    placing::put_instead(draft, file, to)
+    if let Some(manifest) = manifest_unless_lost(store, ledger, to)? {
+        roster::apply_to(draft, &manifest);
+    }
+    if draft.channel(file).is_some_and(|it| it.live != Some(to)) {
+        placing::put_instead(draft, file, to)?;
+    }
+    placing::edit(draft, file, |state| {
+        if state.next == Some(from) {
+            state.end_rollout();
+        }
+        state.note_rollback(from);
+    });
+    Ok(())
+}
+
+/// A bad release is stopped whatever the store has lost. Origins and caches may still have the file.
+fn manifest_unless_lost(
+    store: &NamedStore,
+    ledger: &Ledger,
+    patch: PatchId,
+) -> Result<Option<Manifest>, Error> {
+    match store.manifest(ledger, patch) {
+        Err(Error::Named(NamedError::LostManifest(_))) => Ok(None),
+        read => read.map(Some),
+    }
 }

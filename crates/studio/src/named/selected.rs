@@ -52,16 +52,20 @@ impl Selected {
         (act, &mut self.store)
     }
 
-    /// The other releases that servers carry, or that were withdrawn after being live.
-    pub(crate) fn others(&self) -> Result<Vec<Manifest>, Error> {
-        let channels = || self.ledger.channels().map(|(_, state)| state);
-        let former = channels().flat_map(|it| it.former.iter().copied());
-        let withdrawn = former.filter(|it| self.ledger.withdrawal(*it).is_some());
-        let mut patches =
-            BTreeSet::from_iter(channels().flat_map(|it| it.served()).chain(withdrawn));
-        patches.remove(&self.manifest.id());
-        let read = patches.into_iter().map(|patch| self.store.manifest(&self.ledger, patch));
-        read.filter(|it| !matches!(it, Err(Error::Named(NamedError::LostManifest(_))))).collect()
+    /// Reads the other releases that servers carry by a draft, or that were withdrawn after being live.
+    pub(crate) fn others(&self) -> impl Fn(&Draft) -> Result<Vec<Manifest>, Error> + use<> {
+        let (store, ledger, own) = (self.store.reopened(), self.ledger.clone(), self.manifest.id());
+        move |draft| {
+            let channels = || draft.channels().map(|(_, state)| state);
+            let withdrawn =
+                channels().flat_map(|it| it.former()).filter(|it| draft.withdrawal(*it).is_some());
+            let mut patches =
+                BTreeSet::from_iter(channels().flat_map(|it| it.served()).chain(withdrawn));
+            patches.remove(&own);
+            let read = patches.into_iter().map(|patch| store.manifest(&ledger, patch));
+            read.filter(|it| !matches!(it, Err(Error::Named(NamedError::LostManifest(_)))))
+                .collect()
+        }
     }
 
     pub(crate) fn report(self, announcement: Announcement) -> Report {

@@ -7,23 +7,53 @@ use std::collections::{BTreeSet, HashSet};
 use patchswarm_trust::{ChannelState, Draft, Ledger, Manifest, PatchId, ReleaseEntry, WayBack};
 use patchswarm_update::Release;
 
-use super::{NamedError, NamedStore};
+use super::{NamedError, NamedStore, bases};
 use crate::{Error, roster};
 
 /// A release keeps the ways from so many later ones, since one that stays live may see many betas.
 const KEPT_MAX: usize = 8;
 
-/// The releases to which a push with this `number` may be rolled back: its own channel's live one, and the earliest
-/// that is live on any, where a beta goes next.
-pub(super) fn destinations(ledger: &Ledger, file: &str, number: u64) -> Vec<PatchId> {
-    let number_of = |patch: PatchId| ledger.release(patch).map(|it| it.number);
-    let is_usable = |it: &PatchId| {
-        ledger.withdrawal(*it).is_none() && number_of(*it).is_some_and(|it| it < number)
+/// A channel offers so many ways at once. Each takes one of a server's places.
+const OFFERED_MAX: usize = 4;
+
+/// The releases to which a `new` one may be rolled back: its own channel's live one, and the players' if it is ahead of
+/// that. A delta to a release that it will never replace would cost each hotfix a read of the whole difference.
+pub(super) fn destinations(
+    store: &NamedStore,
+    ledger: &Ledger,
+    (file, new): (&str, &Release),
+) -> Result<BTreeSet<PatchId>, Error> {
+    let stands = |it: &PatchId| ledger.withdrawal(*it).is_none();
+    let mut all = BTreeSet::from_iter(ledger.channel(file).and_then(|it| it.live).filter(stands));
+    let players = bases::players_release(&Draft::after(ledger, ledger.change()), file);
+    if let Some(players) = players.filter(|it| stands(it) && !all.contains(it))
+        && !is_left_behind(store, ledger, (file, new), players)?
+    {
+        all.insert(players);
+    }
+    Ok(all)
+}
+
+/// Whether the `players`' release has moved much further than the `new` one from the last that both channels had, as
+/// beside a channel that keeps an old version of the game.
+fn is_left_behind(
+    store: &NamedStore,
+    ledger: &Ledger,
+    (file, new): (&str, &Release),
+    players: PatchId,
+) -> Result<bool, Error> {
+    let theirs = ledger.channels().map(|it| it.1).filter(|it| it.live == Some(players));
+    let theirs = BTreeSet::from_iter(theirs.flat_map(|it| it.former()).chain([players]));
+    let mut own =
+        ledger.channel(file).into_iter().flat_map(|it| it.live.into_iter().chain(it.former()));
+    let Some(fork) = own.find(|it| theirs.contains(it)).filter(|it| *it != players) else {
+        return Ok(false);
     };
-    let lives = ledger.channels().filter_map(|(_, it)| it.live).filter(is_usable);
-    let own = ledger.channel(file).and_then(|it| it.live).filter(is_usable);
-    let both = [own, lives.min_by_key(|it| number_of(*it))];
-    Vec::from_iter(BTreeSet::from_iter(both.into_iter().flatten()))
+    let distance = |patch| match store.manifest(ledger, patch) {
+        Err(Error::Named(NamedError::LostManifest(_))) => Ok(None),
+        read => Ok::<_, Error>(Some(new.pieces_lacking_of(&Release::maybe_sealed(read?, None)?))),
+    };
+    Ok(distance(players)?.zip(distance(fork)?).is_some_and(|(far, near)| far > 2 * near + 1))
 }
 
 /// Lists a way under the release that it leads `to`.
@@ -41,18 +71,29 @@ pub(super) fn manifests(ledger: &Ledger) -> BTreeSet<PatchId> {
     ledger.releases().flat_map(|(_, it)| it.ways_back()).map(|it| it.manifest).collect()
 }
 
-/// Has a channel that has just changed offer the way to its live release from the one that players may have to leave:
-/// that of its rollout, or else the latest that it named `before`. The store is read under the `ledger`.
+/// Has a channel that has just changed offer the ways to its live release from those that players may have to leave:
+/// that of its rollout, and those that it named `before`. The store is read under the `ledger`.
 pub(super) fn offer(
     store: &NamedStore,
     ledger: &Ledger,
     draft: &mut Draft,
     (file, before): (&str, &ChannelState),
+) {
+    let next = draft.channel(file).and_then(|it| it.next);
+    for from in [before.next, before.live, next].into_iter().flatten() {
+        offer_from(store, ledger, draft, (file, from));
+    }
+}
+
+fn offer_from(
+    store: &NamedStore,
+    ledger: &Ledger,
+    draft: &mut Draft,
+    (file, from): (&str, PatchId),
 ) -> Option<()> {
-    let state = draft.channel(file)?.clone();
+    let mut state = draft.channel(file)?.clone();
     let (live, to) = (state.live?, draft.release(state.live?)?.to_entry());
-    let mut left = [state.next, before.live, before.next].into_iter().flatten();
-    let way = left.find_map(|from| to.ways_back.iter().find(|it| it.from == from))?;
+    let way = to.ways_back.iter().find(|it| it.from == from)?;
     if state.ways_back.contains(way) || draft.withdrawal(way.manifest).is_some() {
         return None;
     }
@@ -65,9 +106,21 @@ pub(super) fn offer(
     // It is withdrawn with its predecessor, and a ticket for that admits to it.
     let version = format!("{} (way back {:.8})", to.version, way.manifest);
     let entry = ReleaseEntry::new(version, to.number, manifest.publisher(), to.added_ms);
-    draft.set_release(way.manifest, ReleaseEntry { predecessors: vec![live], ..entry });
+    draft.set_release(
+        way.manifest,
+        ReleaseEntry { predecessors: vec![live], turn: to.turn, ..entry },
+    );
     roster::apply_to(draft, &manifest);
-    draft.set_channel(file, ChannelState { ways_back: vec![*way], ..state });
+    // An install that came to that build by a way back holds the way's id.
+    let others =
+        draft.release(from).into_iter().flat_map(|it| it.ways_back()).map(|it| it.manifest);
+    let ids = [from].into_iter().chain(others.filter(|it| draft.release(*it).is_some()));
+    state.ways_back.splice(..0, ids.map(|from| WayBack { from, ..*way }));
+    let mut offered = BTreeSet::new();
+    state.ways_back.retain(|it| {
+        offered.contains(&it.manifest) || offered.len() < OFFERED_MAX && offered.insert(it.manifest)
+    });
+    draft.set_channel(file, state);
     Some(())
 }
 

@@ -81,8 +81,7 @@ impl Past {
         let users = Vec::from_iter(served.iter().flat_map(|it| &it.release));
         let bases = self.bases(live, &users, channel);
         let is_needed = |it: &&Entry| {
-            let is_recent =
-                state.former.iter().take(FORMER_MAX).any(|patch| *patch == it.hint.patch);
+            let is_recent = state.former().take(FORMER_MAX).any(|patch| patch == it.hint.patch);
             let is_elsewhere = it.hint.location != Hint::default_location(it.hint.patch);
             bases.contains(&it.hint.patch) || (is_recent && is_elsewhere)
         };

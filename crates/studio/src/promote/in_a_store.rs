@@ -10,7 +10,7 @@ use patchswarm_update::Release;
 use super::{PromoteOptions, Promotion};
 use crate::change::{Origins, Outcome};
 use crate::folders::Written;
-use crate::named::{Destination, NamedError, NamedStore, Promoting, channel_file};
+use crate::named::{Destination, NamedError, NamedStore, Promoting, channel_file, unlock_key};
 use crate::{Error, placing, roster, site};
 
 /// Copies the release into the store unless that has it, and makes it live there once an origin serves it.
@@ -27,6 +27,7 @@ pub(super) fn promote(
     let (manifest, ledger) = (release.manifest(), store.ledger()?);
     let channel = channel_file(&file_name_of(&options.channel))?;
     store.ensure_channel_is_free(&ledger, &channel)?;
+    let release = &Release::maybe_sealed(manifest.clone(), Some(unlock_key(key, manifest.salt())))?;
     let previous = options.previous_key.as_deref().map(files::read_key).transpose()?;
     let enter = |draft: &mut Draft| {
         previous.iter().try_for_each(|it| crate::named::hand_over(draft, it, key))?;
@@ -34,6 +35,11 @@ pub(super) fn promote(
         if draft.release(manifest.id()).is_none() {
             if manifest.publisher() != draft.game().owner() {
                 return Err(Error::NotThePublisher(options.publisher_key.clone()));
+            }
+            // Only a push puts objects in folders, and `prune` counts on a pushed release never coming back.
+            if (0..manifest.layout().generations()).any(|it| !manifest.object_folder(it).is_empty())
+            {
+                return Err(NamedError::Pruned.into());
             }
             placing::enter(draft, release, unix_ms());
             roster::take(draft, manifest);
@@ -58,8 +64,13 @@ pub(super) fn promote(
         wait: options.wait,
         percent: 100,
     };
-    let promoting =
-        Promoting { manifest, destination: &destination, signer: key, pushed_after: None };
+    let promoting = Promoting {
+        release,
+        destination: &destination,
+        losses: &options.losses,
+        signer: key,
+        push: None,
+    };
     let promoted = promoting.run(&mut store, &mut Origins::default(), &enter)?;
 
     let served = promoted.ledger.channel(&channel).into_iter().flat_map(|it| it.served());

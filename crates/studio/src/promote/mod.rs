@@ -63,6 +63,8 @@ pub struct PromoteOptions {
     pub config: Option<PathBuf>,
     /// For such a game, how long an origin may take to fetch the release.
     pub wait: Duration,
+    /// For such a game, what the channel's players are meant to lose.
+    pub losses: crate::named::Losses,
 }
 
 /// What [`promote`] has done.

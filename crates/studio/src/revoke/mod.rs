@@ -13,7 +13,8 @@ use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files;
 use patchswarm_trust::{
-    Draft, Identity, KeyRole, Keys, Ledger, Manifest, Origin, PatchId, PeerId, Statement,
+    ChannelState, Draft, Identity, KeyRole, Keys, Ledger, Manifest, Origin, PatchId, PeerId,
+    Statement,
 };
 
 use self::place::Place;
@@ -201,7 +202,9 @@ fn revoke_found(
         there.any(|it| it.outcome == Outcome::Receipt)
     };
     let may_go_on = options.origins_down || stopped.unconfirmed().all(is_known_at);
-    let has_step_two = !awaiting(&stopped.ledger).is_empty() || !kept.is_empty();
+    let has_step_two = !awaiting(&stopped.ledger).is_empty()
+        || !awaiting_rollouts(&stopped.ledger).is_empty()
+        || !kept.is_empty();
     if may_go_on && has_step_two {
         place.reissue(&stopped.ledger, &kept, &request, &mut revoked)?;
     } else if has_step_two && let Some(Error::NotConfirmed { advice, .. }) = &mut revoked.failure {
@@ -306,7 +309,19 @@ fn withdraw_all(
 
 /// The channels whose live release a revocation has withdrawn, each with that release.
 fn awaiting(ledger: &Ledger) -> Vec<(String, PatchId)> {
-    let lives = ledger.channels().filter_map(|(name, it)| Some((name.to_owned(), it.live?)));
+    awaiting_among(ledger, |it| it.live)
+}
+
+/// The same for the releases that are being rolled out.
+fn awaiting_rollouts(ledger: &Ledger) -> Vec<(String, PatchId)> {
+    awaiting_among(ledger, |it| it.next)
+}
+
+fn awaiting_among(
+    ledger: &Ledger,
+    release: fn(&ChannelState) -> Option<PatchId>,
+) -> Vec<(String, PatchId)> {
+    let lives = ledger.channels().filter_map(|(name, it)| Some((name.to_owned(), release(it)?)));
     let reason = |patch| ledger.withdrawal(patch).and_then(|it| it.reason_for(patch));
     lives.filter(|(_, patch)| reason(*patch) == Some(Draft::REISSUE_REASON)).collect()
 }

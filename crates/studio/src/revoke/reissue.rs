@@ -9,7 +9,7 @@ use patchswarm_runtime::unix_ms;
 use patchswarm_trust::{Draft, Hint, Identity, Ledger, Manifest, PatchId, Terms};
 use patchswarm_update::Release;
 
-use super::{Distrusted, Reissued, Revoked, awaiting};
+use super::{Distrusted, Reissued, Revoked, awaiting, awaiting_rollouts};
 use crate::change::{Request, change};
 use crate::error::{Error, NamedError};
 use crate::named::channel_name;
@@ -94,6 +94,13 @@ impl Step<'_> {
                 self.refill(draft, &channel, live)?;
             }
         }
+        for (channel, next) in awaiting_rollouts(self.ledger) {
+            if draft.channel(&channel).is_some_and(|it| it.next == Some(next))
+                && draft.awaits_reissue(next)
+            {
+                self.go_on_rolling_out(draft, channel, next)?;
+            }
+        }
         for &old in &self.kept.0 {
             let is_left = !self.successors.contains_key(&old) && draft.release(old).is_some();
             if is_left && let Some(patch) = self.usable(draft, old)?.filter(|it| *it != old) {
@@ -143,6 +150,28 @@ impl Step<'_> {
         Ok(())
     }
 
+    /// A rollout keeps its build if that may be signed again, and ends if a revoked key has made it.
+    fn go_on_rolling_out(
+        &mut self,
+        draft: &mut Draft,
+        channel: String,
+        next: PatchId,
+    ) -> Result<(), Error> {
+        let version = version_of(draft, next);
+        if let Some(patch) = self.usable(draft, next)? {
+            self.done.reissued.push(Reissued { channel: Some(channel), version, patch });
+        } else if draft.release(next).is_none_or(|it| draft.keys().revoked.contains(&it.signer)) {
+            placing::edit(draft, &channel, |it| it.end_rollout());
+            let back_to =
+                draft.channel(&channel).and_then(|it| it.live).map(|it| version_of(draft, it));
+            self.done.distrusted.push(Distrusted { channel, version, patch: next, back_to });
+        } else {
+            let channel = channel_name(&channel).into();
+            self.done.failure = Some(KeyError::NotKept { channel, version, patch: next }.into());
+        }
+        Ok(())
+    }
+
     /// Makes this build live if it is [usable](Self::usable), and returns whether it was.
     fn try_release(
         &mut self,
@@ -186,16 +215,10 @@ impl Step<'_> {
     }
 }
 
-/// Lets each channel that once had `old` roll back to `new`. The old id stays, since installs go by it.
+/// Lets each channel that once had `old` roll back to `new`, and each rollout of it go on.
 fn remember_successor(draft: &mut Draft, old: PatchId, new: PatchId) {
-    let lacking = draft.channels().filter(|(_, it)| !it.names(new) && !it.former.contains(&new));
-    for (name, mut state) in Vec::from_iter(lacking.map(|(name, it)| (name.to_owned(), it.clone())))
-    {
-        if let Some(place) = state.former.iter().position(|it| *it == old) {
-            state.former.insert(place, new);
-            state.former.truncate(patchswarm_trust::LISTED_MAX);
-            draft.set_channel(&name, state);
-        }
+    for name in Vec::from_iter(draft.channels().map(|(name, _)| name.to_owned())) {
+        placing::edit(draft, &name, |state| state.note_successor(old, new));
     }
 }
 

@@ -25,8 +25,8 @@ pub struct Servers {
     pub imported: Option<u64>,
 }
 
-/// A push that has begun to upload, and has not committed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A push that has begun to upload, and has not committed. A second run of it carries on with this entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenPush {
     /// What the release is to be called.
     pub version: String,
@@ -34,6 +34,15 @@ pub struct OpenPush {
     pub base: Option<PatchId>,
     /// The Unix time at which it began, in milliseconds.
     pub began_ms: u64,
+    /// The name of its channel's file. The first format did not keep that.
+    pub channel: Option<String>,
+    /// The number that its release is to have.
+    pub number: u64,
+    /// The [turn](crate::Draft::turn) of its first run.
+    pub turn: u64,
+    /// The change that began the one run which may commit. `None` once that has failed: the entry then protects no
+    /// files, and only keeps the push's turn.
+    pub run: Option<ChangeId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -76,6 +85,7 @@ impl Entries {
 
     /// Takes each entry from the branch whose change the other has not seen.
     pub(super) fn fold(&mut self, theirs: &Self, branches: &Branches) {
+        let ours = self.clone();
         self.channels.fold(&theirs.channels, branches, ChannelState::reconciled);
         self.releases.fold(&theirs.releases, branches);
         // An amendment outranks any import, and of two imports the higher serial wins.
@@ -88,10 +98,25 @@ impl Entries {
         });
         self.deadlines.fold(&theirs.deadlines, branches, |ours, other| branches.later(ours, other));
         self.pushes.fold(&theirs.pushes, branches, |ours, theirs| branches.later(ours, theirs));
+        self.overtake_the_pushes_of(&ours, theirs, branches.change);
+        self.overtake_the_pushes_of(theirs, &ours, branches.change);
         let first = |ours: &Unlocking, theirs: &Unlocking| {
             *std::cmp::min_by_key(ours, theirs, |it| it.at_ms)
         };
         self.unlocks.fold(&theirs.unlocks, branches, first);
+    }
+
+    /// Two branches' turns cannot be compared. So a push that only one `branch` knows yields to whatever the `other`
+    /// has done to its channel.
+    fn overtake_the_pushes_of(&mut self, branch: &Self, other: &Self, change: ChangeId) {
+        for (id, push) in branch.pushes.iter().filter(|it| other.pushes.get(it.0).is_none()) {
+            let choice = |it: &Self| {
+                Some(it.channels.get(push.channel.as_ref()?)?).map(|it| (it.live, it.next))
+            };
+            if self.pushes.get(id).is_some() && choice(self) != choice(branch) {
+                self.pushes.set(*id, OpenPush { turn: 0, ..push.clone() }, change);
+            }
+        }
     }
 
     pub(super) fn check(&self) -> Result<(), LedgerError> {
@@ -100,7 +125,10 @@ impl Entries {
             channel.check()?;
         }
         self.releases.check()?;
-        self.pushes.iter().try_for_each(|(_, push)| check_text(&push.version))?;
+        for (_, push) in self.pushes.iter() {
+            check_text(&push.version)?;
+            push.channel.as_deref().map_or(Ok(()), check_name)?;
+        }
         self.servers.iter().try_for_each(|(_, servers)| servers.check())
     }
 }

@@ -17,8 +17,10 @@ use crate::{PatchId, PeerId};
 pub struct ReleaseEntry {
     /// What players are told that it is called.
     pub version: String,
-    /// The order of releases.
+    /// The order of releases, to players.
     pub number: u64,
+    /// The [turn](crate::Draft::turn) of the command that brought it, which is their order to the studio's commands.
+    pub turn: u64,
     /// The key that has signed its manifest.
     pub signer: PeerId,
     /// The Unix time at which it was entered, in milliseconds.
@@ -34,8 +36,8 @@ pub struct ReleaseEntry {
 impl ReleaseEntry {
     /// A release as it is first entered.
     pub fn new(version: String, number: u64, signer: PeerId, added_ms: u64) -> Self {
-        let (left_ms, ways_back, predecessors) = Default::default();
-        Self { version, number, signer, added_ms, left_ms, ways_back, predecessors }
+        let (turn, left_ms, ways_back, predecessors) = Default::default();
+        Self { version, number, turn, signer, added_ms, left_ms, ways_back, predecessors }
     }
 }
 
@@ -54,6 +56,7 @@ pub struct WayBack {
 pub struct KeptRelease<'a> {
     pub version: &'a str,
     pub number: u64,
+    pub turn: u64,
     pub signer: PeerId,
     pub added_ms: u64,
     pub left_ms: Option<u64>,
@@ -75,10 +78,10 @@ impl<'a> KeptRelease<'a> {
 
     /// A copy that can be changed.
     pub fn to_entry(self) -> ReleaseEntry {
-        let Self { version, number, signer, added_ms, left_ms, .. } = self;
+        let Self { version, number, turn, signer, added_ms, left_ms, .. } = self;
         let (ways_back, predecessors) = (self.ways_back().collect(), self.predecessors().collect());
         let version = version.into();
-        ReleaseEntry { version, number, signer, added_ms, left_ms, ways_back, predecessors }
+        ReleaseEntry { version, number, turn, signer, added_ms, left_ms, ways_back, predecessors }
     }
 }
 
@@ -98,6 +101,7 @@ fn read_row<'a>(reader: &mut Reader<'a>) -> Result<Row<'a>, LedgerError> {
     let release = KeptRelease {
         version: reader.text()?,
         number: reader.number()?,
+        turn: reader.number()?,
         signer: PeerId(reader.array()?),
         added_ms: reader.number()?,
         left_ms: reader.optional_number()?,
@@ -157,10 +161,15 @@ impl Releases {
         let table = |it: &Self| {
             Table::of_sorted(it.rows().map(|(patch, set_by, it)| (patch, set_by, it.to_entry())))
         };
-        let (mut folded, mut file) = (table(self), Vec::new());
+        let mut folded = table(self);
         folded.fold(&table(theirs), branches, |ours, theirs| branches.later(ours, theirs));
-        append(&mut file, &folded);
-        *self = Self::read(&mut Reader::at(&file.into(), 0)).expect("it has just been written");
+        *self = Self::of(&folded);
+    }
+
+    pub(super) fn of(table: &Table<PatchId, ReleaseEntry>) -> Self {
+        let mut file = Vec::new();
+        append(&mut file, table);
+        Self::read(&mut Reader::at(&file.into(), 0)).expect("it has just been written")
     }
 
     /// Gives the release this `row`, or none if that is empty.
@@ -211,6 +220,7 @@ mod tests {
         ReleaseEntry {
             version: "é".repeat(rng.random_range(0..100)),
             number: number(rng),
+            turn: number(rng),
             signer: PeerId(rng.random()),
             added_ms: number(rng),
             left_ms: rng.random_bool(0.5).then(|| number(rng)),

@@ -160,7 +160,7 @@ fn a_clock_that_is_behind_brings_no_expiry_forward_unless_a_key_is_stopped() {
 #[test]
 fn a_fold_takes_each_entry_from_the_branch_that_changed_it() {
     let base = after(&first(), 2, PUBLISHER, |it| {
-        it.open_push(OpenPush { version: "1".into(), base: None, began_ms: 0 })
+        it.open_push(OpenPush { version: "1".into(), ..OpenPush::default() })
     });
     let left = after(&base, 3, GRANTED, |draft| {
         promote(draft, LIVE, &release(2), 3000);

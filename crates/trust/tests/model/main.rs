@@ -8,6 +8,7 @@
 //! [`Draft`]: patchswarm_trust::Draft
 //! [`Keeper`]: patchswarm_trust::Keeper
 
+mod channel;
 mod game;
 mod world;
 

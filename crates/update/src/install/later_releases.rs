@@ -17,7 +17,7 @@ pub(super) fn learn(install: &mut Install) -> Result<(), Error> {
     };
     // An import may not have been able to read a release's number.
     let is_later = |it: &_| ledger.release(*it).is_none_or(|it| it.number > ours.number);
-    let had = channel.served().chain(channel.former.iter().copied());
+    let had = channel.served().chain(channel.former());
     let later = BTreeSet::from_iter(had.filter(is_later).filter(|it| *it != manifest.id()));
     if !install.record.state.is_unrecorded()
         || channel.highest_rank <= ours.number

@@ -79,7 +79,7 @@ pub(super) fn is_behind(install: &Install, installed: &Version) -> Result<bool, 
         return Ok(held.came_out_after(offered) && !builds_on_it);
     }
     let was_rolled_back = (ledger.zip(own_channel).and_then(|(it, name)| it.channel(name)))
-        .is_some_and(|it| it.names(installed.release) && it.former.contains(&manifest.id()));
+        .is_some_and(|it| it.names(installed.release) && it.has_left(manifest.id()));
     Ok(!offered.came_out_after(held)
         || was_rolled_back
         || descends_from(install.disk, installed, &index.build)?)

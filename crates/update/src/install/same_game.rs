@@ -150,5 +150,5 @@ pub(super) fn note_ancestry(install: &Install) -> Result<(), Error> {
 
 /// Whether the release is live on this channel, or has been.
 pub(super) fn has_had(channel: &ChannelState, release: PatchId) -> bool {
-    channel.serves(release) || channel.former.contains(&release)
+    channel.serves(release) || channel.has_left(release)
 }

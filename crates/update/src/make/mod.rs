@@ -194,10 +194,7 @@ impl Recipe {
         let old: Vec<_> = old.collect::<Result<_, _>>()?;
         let entries = Vec::from_iter(old.iter().map(|it| it.build.entries()));
         self.check_index_len(Index::least_len(new.build.entries(), &entries, piece_len))?;
-        let progress = Progress::new("searching for secret keys".into(), new.build.size(), watcher);
-        let reasons =
-            new.keys_inside(&self.tokens, &progress)?.into_iter().chain(parts.overlap(&new.build));
-        refuse(&self.build, reasons.collect())?;
+        self.check_contents(&new, parts, watcher)?;
         let mut index = self.index_of(&new, &in_force, parts);
         self.pass_on_executables(&mut index)?;
         mistakes.extend(self.mark(&mut index, &old)?);
@@ -314,6 +311,13 @@ impl Recipe {
         refuse(&self.build, reasons)?;
         new.warn_of_troubles();
         Ok(())
+    }
+
+    /// Refuses a build that holds a secret, or has a file in two parts.
+    fn check_contents(&self, new: &Tree, parts: &Partition, watcher: Watcher) -> Result<(), Error> {
+        let progress = Progress::new("searching for secret keys".into(), new.build.size(), watcher);
+        let reasons = new.keys_inside(&self.tokens, &progress)?;
+        refuse(&self.build, reasons.into_iter().chain(parts.overlap(&new.build)).collect())
     }
 
     fn check_index_len(&self, len: usize) -> Result<(), Error> {

@@ -77,7 +77,7 @@ impl Site {
         self.folders.begin(draft)?;
         for channel in &self.channels {
             let Some(state) = draft.channel(&channel.name) else { continue };
-            for patch in state.served().chain(state.former.iter().copied()) {
+            for patch in state.served().chain(state.former()) {
                 match self.copy_in(channel, patch, store) {
                     Err(error) if state.names(patch) => return Err(error),
                     Err(error) if state.serves(patch) => {

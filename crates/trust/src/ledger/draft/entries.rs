@@ -5,22 +5,35 @@ use std::collections::BTreeSet;
 use super::Draft;
 #[cfg(doc)]
 use crate::Ledger;
-use crate::ledger::{
-    ChangeId, ChannelState, KeptRelease, LISTED_MAX, OpenPush, ReleaseEntry, Servers,
-};
+use crate::ledger::{ChangeId, ChannelState, KeptRelease, OpenPush, ReleaseEntry, Servers};
 use crate::{Deadline, PatchId, Unlocking};
 
 impl Draft {
+    /// This change's place in the order of the game's changes: how many it follows. No clock has a say in it.
+    pub fn turn(&self) -> u64 {
+        self.history.len() as u64
+    }
+
+    /// The time that a signer with this clock goes by. It is never before the ledger's own date.
+    pub fn date_ms(&self, now_ms: u64) -> u64 {
+        now_ms.max(self.renewed_ms)
+    }
+
+    /// Whether the release is withdrawn, and will never be signed again.
+    pub fn is_withdrawn_for_good(&self, patch: PatchId) -> bool {
+        self.withdrawal(patch).is_some() && !self.awaits_reissue(patch)
+    }
+
     /// Ends each rollout of a withdrawn release, so that its players get the live one, and drops each withdrawn way back.
+    /// A rollout that awaits a reissue stays, since nothing speaks against its build.
     pub(super) fn leave_the_withdrawn(&mut self) {
-        let stands = |patch: &PatchId| self.withdrawal(*patch).is_none();
         let changed = self.channels().filter_map(|(name, old)| {
-            let mut state = old.clone();
-            state.ways_back.retain(|it| stands(&it.manifest));
-            if let Some(next) = state.next.take_if(|it| !stands(it)) {
-                state.percent = 0;
-                state.former.insert(0, next);
-                state.former.truncate(LISTED_MAX);
+            // A forged turn would make every later push yield.
+            let mut state = ChannelState { turn: old.turn.min(self.turn()), ..old.clone() };
+            state.ways_back.retain(|it| self.withdrawal(it.manifest).is_none());
+            if let Some(next) = state.next.filter(|it| self.is_withdrawn_for_good(*it)) {
+                state.end_rollout();
+                state.note_rollback(next);
             }
             (state != *old).then(|| (name.to_owned(), state))
         });
@@ -35,7 +48,7 @@ impl Draft {
         let outdated =
             self.releases().filter(|(id, it)| named.contains(id) == it.left_ms.is_some());
         for (patch, entry) in Vec::from_iter(outdated.map(|(patch, it)| (patch, it.to_entry()))) {
-            let left_ms = entry.left_ms.is_none().then_some(now_ms);
+            let left_ms = entry.left_ms.is_none().then_some(self.date_ms(now_ms));
             self.set_release(patch, ReleaseEntry { left_ms, ..entry });
         }
     }
@@ -58,7 +71,8 @@ impl Draft {
 
     /// Enters a channel from before ledgers, whose `state` must say what it was
     /// [`imported`](ChannelState::imported) from. A higher serial or any promotion outranks it.
-    pub fn import_channel(&mut self, name: &str, state: ChannelState) {
+    pub fn import_channel(&mut self, name: &str, mut state: ChannelState) {
+        state.abandon_the_newer(|patch| self.release(patch).map(|it| it.number));
         let state = self.channel(name).map_or(state.clone(), |ours| ours.reconciled(&state));
         if self.channel(name) != Some(&state) {
             self.entries.channels.set(name.into(), state, self.change);
@@ -86,7 +100,8 @@ impl Draft {
             self.release(old).map_or_else(Vec::new, |it| it.predecessors().collect());
         predecessors.push(old);
         if let Some(entry) = self.release(new).map(KeptRelease::to_entry) {
-            self.set_release(new, ReleaseEntry { predecessors, ..entry });
+            let turn = self.release(old).map_or(entry.turn, |it| it.turn);
+            self.set_release(new, ReleaseEntry { predecessors, turn, ..entry });
         }
     }
 
@@ -141,7 +156,12 @@ impl Draft {
 
     /// Enters a push under this draft's change, which then names it.
     pub fn open_push(&mut self, push: OpenPush) {
-        self.entries.pushes.set(self.change, push, self.change);
+        self.set_push(self.change, push);
+    }
+
+    /// Changes the entry of a push.
+    pub fn set_push(&mut self, id: ChangeId, push: OpenPush) {
+        self.entries.pushes.set(id, push, self.change);
     }
 
     /// Ends a push. Returns whether it was still entered.

@@ -119,6 +119,13 @@ fn a_dropped_file_of_any_name_stays_if_the_game_writes_it_again() {
 }
 
 #[test]
+fn a_dropped_script_or_library_that_is_put_back_goes_however_small() {
+    for path in ["patch.lua", "bin/Hook.DLL"] {
+        assert!(!stays_if_written_again(path, 9, &[]), "{path}");
+    }
+}
+
+#[test]
 fn a_withdrawn_preload_makes_way_only_on_a_short_disk() {
     for (only_fetches, is_short) in [(false, true), (true, true), (false, false)] {
         let with = |seed, pieces| tree([("game", file(1, 9)), ("pak", file(seed, pieces * PIECE))]);
