@@ -25,7 +25,7 @@ const SYSTEMS_BUFFER: u64 = 128 << 10;
 const HEADER_SHARE: f64 = 0.045;
 
 /// About what comes back for a statement or a channel: a head, a small file or a site's page, and their packets.
-const SMALL_ANSWER: u64 = 1_000;
+pub(crate) const SMALL_ANSWER: u64 = 1_000;
 /// Routine looks for those take one part in so many of either limit.
 const LOOKS_PARTS: u32 = 4;
 /// So much of that part may go at once, and urgent looks use up no more than the second figure.
@@ -170,6 +170,15 @@ impl Throttle {
         }
     }
 
+    /// Gives back what an answer has not used, as a small file's or a refusal's has not.
+    pub(crate) fn refund(&self, prepaid: &mut Prepaid) {
+        let (mut account, unused) = (self.account(), std::mem::take(&mut prepaid.bytes));
+        if prepaid.bits_per_s == account.bits_per_s {
+            let cost = account.cost_of(unused);
+            account.bucket.give_back(Instant::now(), cost);
+        }
+    }
+
     /// Counts what comes besides the data, which for a small file is much. The next request waits for it.
     pub(crate) fn count_overhead(&self, bytes: usize) {
         self.account().charge(bytes as u64);
@@ -209,13 +218,21 @@ impl Account {
         bucket.debt(now).min(self.bucket.debt(now))
     }
 
-    /// Returns how long these bytes take at the limit.
+    /// Returns the cost.
     fn charge(&mut self, bytes: u64) -> Duration {
-        let Some(bits_per_s) = self.bits_per_s else { return Duration::ZERO };
-        let cost_s = bytes as f64 * 8.0 * (1.0 + HEADER_SHARE) / bits_per_s.max(1) as f64;
-        let cost = Duration::from_secs_f64(cost_s);
-        self.bucket.charge(Instant::now() - BURST, cost);
+        let cost = self.cost_of(bytes);
+        if self.bits_per_s.is_some() {
+            self.bucket.charge(Instant::now() - BURST, cost);
+        }
         cost
+    }
+
+    /// How long these bytes take at the limit.
+    fn cost_of(&self, bytes: u64) -> Duration {
+        let Some(bits_per_s) = self.bits_per_s else { return Duration::ZERO };
+        Duration::from_secs_f64(
+            bytes as f64 * 8.0 * (1.0 + HEADER_SHARE) / bits_per_s.max(1) as f64,
+        )
     }
 }
 
@@ -242,6 +259,18 @@ mod tests {
         throttle.account().charge(MINUTE);
         throttle.count_swarm(MINUTE);
         assert_eq!(minutes_owed(&throttle), 2.0);
+    }
+
+    #[tokio::test]
+    async fn what_a_small_answer_has_not_used_holds_up_no_later_request() {
+        let throttle = Throttle::default();
+        // A slice then takes half a minute.
+        throttle.set_limit(Some(1_000));
+        let mut prepaid = throttle.prepay(MINUTE).await;
+        assert_eq!(minutes_owed(&throttle), 1.0);
+        throttle.pass(100, &mut prepaid).await;
+        throttle.refund(&mut prepaid);
+        assert_eq!(minutes_owed(&throttle), 0.0);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use super::request::Request;
 use crate::body::{Body, STALL, TRICKLE_BYTES};
 use crate::caches::{Caches, Doubt};
 use crate::retry::Backoff;
-use crate::throttle::Prepaid;
+use crate::throttle::{Prepaid, SMALL_ANSWER};
 use crate::{FetchError, Miss, Throttle};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -243,7 +243,11 @@ impl Download<'_> {
     /// `None` if it has added to the file. Otherwise, whether it has brought the whole in its place.
     async fn take_range(&mut self, client: &Client) -> Result<Option<bool>, FetchError> {
         let start = self.bytes.len() as u64;
-        let asked = client.ask(&self.request, self.throttle, || {}).await;
+        let mut asked = client.ask(&self.request, self.throttle, || {}).await;
+        if let Err(FetchError::Status(_) | FetchError::CachedAbsence(_)) = asked.answer {
+            self.throttle.refund(&mut asked.prepaid);
+            self.throttle.count_overhead(SMALL_ANSWER as usize);
+        }
         let (mut body, prepaid) = (asked.answer?, asked.prepaid);
         if !body.is_range() {
             return self.take_whole(body, prepaid).await.map(|()| Some(true));
@@ -289,6 +293,7 @@ impl Download<'_> {
             }
             self.throttle.pass(chunk.len(), &mut prepaid).await;
         }
+        self.throttle.refund(&mut prepaid);
         Ok(())
     }
 
