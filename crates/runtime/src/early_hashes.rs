@@ -201,6 +201,16 @@ impl EarlyHashes {
         }
     }
 
+    /// When each part's hash lapses. [`take_standing`](Self::take_standing) only forecasts how long the save will read,
+    /// and a save that is still reading at that time must read the part again.
+    pub(crate) fn lapses(&self) -> Vec<Option<Duration>> {
+        let age_max = Duration::from_secs_f64(AGE_MAX.around(self.pass_s()));
+        let lapse = |part: &Part| {
+            if let State::Hashed(at) = part.state { Some(at + age_max) } else { None }
+        };
+        self.parts.iter().map(lapse).collect()
+    }
+
     /// The parts that a save which begins `now` need not read, in order. No later save gets the same hashes.
     pub fn take_standing(&mut self, now: Duration) -> Vec<usize> {
         let hashed = self.parts.iter().enumerate().filter_map(|(part, it)| match it.state {

@@ -14,6 +14,22 @@ pub struct EarlyReads {
     since: Instant,
 }
 
+/// The parts that a save need not read, each with the moment until which that holds.
+#[derive(Debug, Default)]
+pub struct Standing(Vec<(usize, Instant)>);
+
+impl Standing {
+    /// In order.
+    pub fn parts(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().map(|it| it.0)
+    }
+
+    /// Takes out the parts whose hashes are too old by `now`, in order. The save must read those after all.
+    pub fn take_lapsed(&mut self, now: Instant) -> Vec<usize> {
+        self.0.extract_if(.., |it| it.1 < now).map(|it| it.0).collect()
+    }
+}
+
 impl EarlyReads {
     /// For parts of these lengths.
     pub fn new(lens: impl IntoIterator<Item = u64>) -> Self {
@@ -52,13 +68,38 @@ impl EarlyReads {
         }
     }
 
-    /// The parts that need not be read again, in order, provided that any watch then [vouches](Watch::vouches).
-    pub fn take(&self) -> (Vec<usize>, Option<Watch>) {
+    /// The parts that need not be read again, provided that any watch then [vouches](Watch::vouches).
+    pub fn take(&self) -> (Standing, Option<Watch>) {
         let mut watch = lock(&self.watch);
-        (self.with(EarlyHashes::take_standing), watch.take())
+        let (lapses, parts) = self.with(|hashes, now| (hashes.lapses(), hashes.take_standing(now)));
+        let until = |part: usize| Some((part, self.since + lapses[part]?));
+        (Standing(parts.into_iter().filter_map(until).collect()), watch.take())
     }
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hash_lapses_if_the_save_reads_for_longer_than_was_forecast() {
+        let (reads, second) = (EarlyReads::new([1 << 30; 2]), Duration::from_secs(1));
+        // Each read takes 100 s, so a pass takes 200 and a hash lasts 254.
+        reads.with(|hashes, _| {
+            (0..2).for_each(|part| hashes.finish(part, Duration::ZERO));
+            hashes.note_progress(Duration::ZERO, 1000);
+            hashes.note_progress(second, 1);
+            for began in [1, 101] {
+                hashes.begin_read(began * second).unwrap();
+                hashes.end_read((began + 100) * second, true);
+            }
+        });
+        let mut standing = reads.take().0;
+        let lapsed = [250, 260, 350, 360].map(|it| standing.take_lapsed(reads.since + it * second));
+        assert_eq!(lapsed, [vec![], vec![0], vec![], vec![1]]);
+    }
 }

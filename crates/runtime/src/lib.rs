@@ -94,7 +94,7 @@ pub use driver::{
     ask_without_a_peer, exchange_statements, exchange_unless_stopped, open_port, report_failure,
 };
 pub use early_hashes::EarlyHashes;
-pub use early_reads::EarlyReads;
+pub use early_reads::{EarlyReads, Standing};
 pub use error::Error;
 pub use host::Host;
 pub use keeper::{

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use patchswarm_protocol::store::{Disk, Scratch};
 use patchswarm_trust::Layout;
@@ -48,7 +48,8 @@ impl Patch {
         give_up: GiveUp,
         unwritable: impl FnOnce(Box<dyn FnOnce() -> bool>) -> Result<bool, Error>,
     ) -> Result<Option<Vec<u32>>, Error> {
-        let ((hashed, watch), wanted) = (self.early.take(), self.wanted_generations());
+        let ((mut standing, watch), wanted) = (self.early.take(), self.wanted_generations());
+        let hashed = Vec::from_iter(standing.parts());
         let Some(watch) = watch.filter(|_| !hashed.is_empty()) else {
             return self.scan(give_up, || self.file.sync());
         };
@@ -57,11 +58,22 @@ impl Patch {
         let Some(mut damaged) = self.scan_among(&rest, give_up, || self.file.sync())? else {
             return Ok(None);
         };
-        if !unwritable(Box::new(|| watch.vouches()))? {
-            let Some(more) = self.scan_among(&hashed, give_up, || Ok(()))? else { return Ok(None) };
+        let is_vouched_for = unwritable(Box::new(|| watch.vouches()))?;
+        let mut doubted = if is_vouched_for { Vec::new() } else { hashed.clone() };
+        // A busy machine may have taken far longer than was forecast, and each further read ages the rest.
+        loop {
+            let lapsed = standing.take_lapsed(Instant::now()).into_iter().map(|it| it as u32);
+            doubted.extend(lapsed.filter(|it| is_vouched_for && hashed.binary_search(it).is_ok()));
+            if doubted.is_empty() {
+                break;
+            }
+            let Some(more) = self.scan_among(&std::mem::take(&mut doubted), give_up, || Ok(()))?
+            else {
+                return Ok(None);
+            };
             damaged.extend(more);
-            damaged.sort_unstable();
         }
+        damaged.sort_unstable();
         Ok(Some(damaged))
     }
 }

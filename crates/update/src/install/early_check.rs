@@ -150,7 +150,7 @@ impl<'a> EarlyCheck<'a> {
         let waits_ended = scan.pace.waits_ended();
         let (standing, watch) = self.reads.take();
         let (mut installed, mut staged) = (BTreeMap::new(), BTreeMap::new());
-        for &piece in standing.iter().flat_map(|&part| &self.parts[part]) {
+        for &piece in standing.parts().flat_map(|part| &self.parts[part]) {
             let entry = self.entry_of(piece);
             let files = if piece.is_staged { &mut staged } else { &mut installed };
             if !files.contains_key(&entry.path) {
@@ -173,7 +173,7 @@ impl<'a> EarlyCheck<'a> {
         if !watch.is_some_and(Watch::vouches) {
             staged.clear();
         }
-        Ok(Checked { installed, staged, waits_ended })
+        Ok(Checked { installed, staged, waits_ended, standing })
     }
 
     fn entry_of(&self, piece: Piece) -> &'a Entry {

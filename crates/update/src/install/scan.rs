@@ -79,6 +79,7 @@ pub(super) struct Checked {
     pub(super) installed: BTreeMap<String, FoundFile>,
     pub(super) staged: BTreeMap<String, FoundFile>,
     pub(super) waits_ended: u64,
+    pub(super) standing: patchswarm_runtime::Standing,
 }
 
 /// A file can be corrupted with no sign of it but its hash. So a hash stands in for the next scan's only if

@@ -1,5 +1,7 @@
 //! The one loop of an update: it asks the [planner](super::planner) for a step, and carries that out.
 
+use std::time::Instant;
+
 use patchswarm_runtime::{self as runtime, Code};
 
 use super::changes::Changes;
@@ -195,9 +197,14 @@ impl<'u, 'a> Update<'u, 'a> {
 
     /// Also brings the record into line with what is found.
     fn scan(&mut self, presume: Presume) -> Result<Seen<'a>, Error> {
-        let (install, (last, early)) = (&mut *self.install, std::mem::take(&mut self.earlier));
+        let (install, (last, mut early)) = (&mut *self.install, std::mem::take(&mut self.earlier));
         found::settle_staged(install.disk)?;
-        let scan = install.scan(presume, Earlier { last: last.as_ref(), early: early.as_ref() })?;
+        let mut scan =
+            install.scan(presume, Earlier { last: last.as_ref(), early: early.as_ref() })?;
+        // A busy machine may have taken far longer than the early hashes last.
+        if early.as_mut().is_some_and(|it| !it.standing.take_lapsed(Instant::now()).is_empty()) {
+            scan = install.scan(presume, Earlier { last: last.as_ref(), early: None })?;
+        }
         if let Err(error) = recovery::note_times(install, &scan) {
             tracing::warn!(%error, "the record of the game's files is out of date");
         }
