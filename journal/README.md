@@ -186,6 +186,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [Saying why a download stands still](stalls.md)
 - [What the dashboard can know](what-the-dashboard-can-know.md), and [Is something wrong?](is-something-wrong.md)
 - [A studio's month](a-studios-month.md)
+- [One rule for following a channel](one-rule-for-a-channel.md)
 
 ## Testing
 

@@ -19,10 +19,10 @@ Found as new. Severity S3. Open.
 
 **Cause.** Unknown.
 
-**Fix.** None yet.
+**Fix.** None yet, but for the first, which fits [a bug that has been mended](a-player-fetched-a-withdrawn-release-from-the-cdn.md).
 
 **Test.** No test shows them, since none has been made to happen at will.
 
 **Cost.** None.
 
-**Still open.** An update that waits for the successor of a withdrawn release may go on fetching that from the CDN. Rarely, a launcher keeps such a release beyond its cap, a release that becomes live again gets a new upload budget, or a failing disk ends `--keep-current` with code 13.
+**Still open.** Rarely, a launcher keeps a withdrawn release beyond its cap, a release that becomes live again gets a new upload budget, or a failing disk ends `--keep-current` with code 13.

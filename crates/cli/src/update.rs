@@ -334,7 +334,9 @@ fn show(screen: &mut Screen, report: &Report, install: &Path) {
 
 fn describe(report: &Report, install: &Path) -> Option<String> {
     Some(match report {
-        Report::Peer(_) | Report::Release { .. } | Report::Phase { .. } => return None,
+        Report::Peer(_) | Report::Release { .. } | Report::Phase { .. } | Report::Changing => {
+            return None;
+        }
         Report::Planned { from, download_bytes, disk_bytes, in_place } => format!(
             "downloading {} of {}, with {} of disk{}",
             HumanBytes(*download_bytes),

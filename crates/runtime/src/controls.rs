@@ -146,6 +146,11 @@ impl Controls {
         Ok(())
     }
 
+    /// Drops the goal's deadline, which was for a download that has ended. A later release has none.
+    pub fn end_the_deadline(&self) {
+        self.0.send_if_modified(|wishes| wishes.goal.0.deadline.take().is_some());
+    }
+
     /// Has the download end this long before any deadline, for work that must follow it.
     pub fn leave_time_after_download(&self, time: Duration) {
         self.0.send_modify(|wishes| wishes.time_afterwards = Some(time));

@@ -124,9 +124,9 @@ pub use report::{Ending, Report, Status, Tell, serialize_path};
 pub use seeder_list::{read_seeder_list, seeder_list_location};
 pub use stall::Stall;
 pub use state::{
-    amended_manifest, claim_state, holds_unlisted_proof, move_records, peer_identity, peer_key,
-    proofs, remember_ticket, remember_withdrawal, remembered_contacts, retire_state,
-    settle_identity, share_identity,
+    amended_manifest, claim_state, holds_unlisted_proof, keep_lot, lot_in, move_records,
+    peer_identity, peer_key, proofs, remember_ticket, remember_withdrawal, remembered_contacts,
+    remembered_ticket, retire_state, settle_identity, share_identity,
 };
 pub use statements::{
     Asker, NOTE, read_statements, read_with_servers, statement_location, withdrawal_location,

@@ -292,6 +292,13 @@ impl<'a> Loader<'a> {
         with_list(&channel.location, self.controls, || self.live(channel, &loaded))
     }
 
+    /// What lies at the direct URL that this ledger names, if it can be had. It confirms nothing.
+    pub fn stored_ledger(&self, known: &Ledger) -> Option<Ledger> {
+        let url = known.keys().store.as_ref()?.direct_ledger()?;
+        let (bytes, _) = Self { trust: Trust::Source, ..*self }.read(url.as_ref()).ok()?;
+        Ledger::from_copy(&bytes).ok()
+    }
+
     /// The unchecked bytes of a manifest, a ledger or a channel of any format. Also returns the path or URL at
     /// which the file lay, if that is another.
     pub fn read(&self, location: &Path) -> Result<(Vec<u8>, Option<PathBuf>), Error> {
@@ -315,9 +322,18 @@ impl<'a> Loader<'a> {
             let manifest = self.memory.map_or(manifest.clone(), |it| manifest.with_memory(it));
             return Ok((Loaded { manifest, found_at }, None));
         }
-        let latest = self.channel_from(&bytes, location, found_at)?;
+        let mut latest = self.channel_from(&bytes, location, found_at)?;
+        let mut live = self.live_alone(&latest);
+        // A cache's copy may name no release, or one that is gone.
+        if live.as_ref().is_err_and(|it| is_missing(it) || matches!(it, Error::NoRelease(_)))
+            && let Some(stored) =
+                self.stored_ledger(latest.ledger()).filter(|it| it.follows(latest.ledger()))
+        {
+            latest = latest.under(&stored);
+            live = self.live_alone(&latest);
+        }
         let withdrawn = latest.stale_live.filter(|it| latest.ledger().withdrawal(*it).is_some());
-        let loaded = match (self.live_alone(&latest), withdrawn) {
+        let loaded = match (live, withdrawn) {
             // That the site's release is withdrawn is the more useful answer.
             (Err(Error::OlderChannel(_)), Some(withdrawn)) => {
                 self.release_alone(&latest, withdrawn)
@@ -328,7 +344,16 @@ impl<'a> Loader<'a> {
     }
 
     fn live_alone(&self, channel: &ChannelCopy) -> Result<Loaded, Error> {
-        self.release_alone(channel, channel.live()?).map_err(|error| {
+        let given = channel.live()?;
+        let mut loaded = self.release_alone(channel, given);
+        // A way back is only a cheaper way to the live release.
+        let cohort = channel.cohort.map(|it| Cohort { holds: None, ..it });
+        let direct = ChannelCopy { cohort, ..channel.clone() };
+        if loaded.as_ref().is_err_and(|it| !matches!(it, Error::Stopped)) && direct.live()? != given
+        {
+            loaded = self.release_alone(&direct, direct.live()?);
+        }
+        loaded.map_err(|error| {
             // Only a later copy of the file can say where that release lies.
             match channel.stale_live.is_some() && is_missing(&error) {
                 true => Error::OlderChannel(shown(&channel.location)),

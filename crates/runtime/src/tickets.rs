@@ -14,7 +14,7 @@ use patchswarm_trust::{Access, Manifest, PeerId, Ticket, VerifyError};
 use crate::report::Reports;
 use crate::service::{Login, ServiceError, ticket_for};
 use crate::state::State;
-use crate::{Controls, Error, Options, Report, unix_ms};
+use crate::{Asker, Controls, Error, Options, Report, unix_ms};
 
 /// Outlasts a server's restart, and a crowd's wait at a rate limit.
 const PATIENCE: Duration = Duration::from_secs(45);
@@ -47,7 +47,7 @@ pub(crate) fn ticket_to_start_with(
     (controls, reports): (&Controls, &Reports),
 ) -> Result<Option<Ticket>, Error> {
     let manifest = &options.manifest;
-    let fitting = options.ticket.clone().filter(|it| it.may_admit(manifest, &peer).is_ok());
+    let fitting = options.ticket.as_ref().and_then(|it| it.fitted_to(manifest, &peer).ok());
     let ticket = fitting.or_else(|| state.ticket(&peer));
     let is_an_update = options.asker.is_some();
     let may_go_without = is_an_update && may_use_the_cdn_without_a_ticket(manifest);
@@ -57,6 +57,7 @@ pub(crate) fn ticket_to_start_with(
         peer,
         state: Arc::downgrade(state),
         controls: controls.clone(),
+        asker: options.asker.clone().unwrap_or_default(),
     });
     let lack = match (ticket, seeker) {
         (Some(ticket), seeker) => {
@@ -105,6 +106,7 @@ struct Seeker {
     /// The folder's lock must not outlast the peer.
     state: Weak<State>,
     controls: Controls,
+    asker: Asker,
 }
 
 impl Seeker {
@@ -170,6 +172,9 @@ impl Seeker {
             let given = self.ask_once();
             let (ticket, is_final) =
                 (given.as_ref().ok().cloned(), given.as_ref().is_err_and(is_refusal));
+            if let Err(Error::Service(ServiceError::Refused(refusal))) = &given {
+                self.asker.note_refusal(refusal.clone());
+            }
             answers.send(given).ok();
             if let Some(ticket) = ticket {
                 self.controls.set_ticket(ticket.clone());

@@ -195,7 +195,11 @@ impl Ticket {
     pub fn covers(&self, manifest: &Manifest) -> Result<(), VerifyError> {
         match &self.grant {
             Grant::Game(grant) if !manifest.terms().open => grant.admits(manifest),
-            Grant::Release(grant) if !manifest.terms().open && grant.0 != manifest.id() => {
+            Grant::Release(grant)
+                if !manifest.terms().open
+                    && grant.0 != manifest.id()
+                    && Some(grant.0) != manifest.leads_back_to() =>
+            {
                 Err(VerifyError::TicketSignature)
             }
             _ => Ok(()),
@@ -210,6 +214,17 @@ impl Ticket {
             Err(VerifyError::TicketChannel) if manifest.followed().is_none() => Ok(()),
             verdict => verdict,
         }
+    }
+
+    /// The ticket in the form in which it [may admit](Self::may_admit) its holder. One for a live release admits to the
+    /// ways back to that too, once it names the release.
+    pub fn fitted_to(&self, manifest: &Manifest, peer: &PeerId) -> Result<Self, VerifyError> {
+        let Err(refusal) = self.may_admit(manifest, peer) else { return Ok(self.clone()) };
+        let live =
+            manifest.leads_back_to().filter(|_| self.lacks_a_name(manifest)).ok_or(refusal)?;
+        let named =
+            Self { grant: Grant::Release(Arc::new((live, self.is_for_seeder()))), ..self.clone() };
+        named.may_admit(manifest, peer).map(|()| named).or(Err(refusal))
     }
 
     /// Accepts a ticket from the admission key or, if the patch is open, from any origin or from

@@ -36,6 +36,9 @@ fn main() -> Result<(), Box<dyn Error>> {
                 let (percent, why) = (it.fraction * 100.0, it.message.unwrap_or_default());
                 println!("{:?} {percent:.0}%, seconds left: {:?} {why}", it.state, it.seconds_left);
             }
+            Event::Status(ref it) if let Some(reason) = &it.withdrawn => {
+                println!("version {} is withdrawn: {reason}", it.latest.version);
+            }
             Event::Status(it) => {
                 println!("version {} needs {} more bytes", it.latest.version, it.download_bytes);
             }

@@ -3,7 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::Code;
-use patchswarm_runtime::Error::{File, HeldOpen};
+use patchswarm_runtime::Error::{BadTicket, File, HeldOpen, Service, Withdrawn};
+use patchswarm_runtime::service::ServiceError;
 use patchswarm_trust::{Manifest, ManifestError, PeerId};
 
 use crate::format::{DELTAS_MAX, FormatError};
@@ -296,15 +297,21 @@ impl Error {
         matches!(self.code(), Code::System | Code::InUse | Code::NoSpace | Code::Stopped)
     }
 
-    /// Whether a later state of the channel may lift this refusal. A ticket may be for the release that is live.
+    /// Whether a later state of the channel may lift this refusal, as by naming another release or another service.
+    /// A question that has ended with no confirmation has just asked for that itself.
     pub(crate) fn may_come_of_a_stale_ledger(&self) -> bool {
-        matches!(
-            self,
-            Self::OtherChannel { .. }
-                | Self::OlderChannel { .. }
-                | Self::ChannelExpired
-                | Self::Runtime(patchswarm_runtime::Error::BadTicket { .. })
-        )
+        match self {
+            Self::OtherChannel { .. } | Self::OlderChannel { .. } | Self::ChannelExpired => true,
+            Self::OtherGame { .. } | Self::EmptyRelease { .. } => true,
+            Self::InTheWay(_) | Self::NoLinks(_) => true,
+            Self::Runtime(Service(error)) => !matches!(error, ServiceError::NoToken(_)),
+            _ => self.may_spare_another_manifest() || self.code() == Code::NoSpace,
+        }
+    }
+
+    /// Whether another manifest of the same build may not meet this.
+    pub(crate) fn may_spare_another_manifest(&self) -> bool {
+        matches!(self, Self::NeverMatches | Self::Runtime(BadTicket { .. } | Withdrawn(_)))
     }
 
     pub(crate) fn is_disk_full(&self) -> bool {

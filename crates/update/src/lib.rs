@@ -36,6 +36,7 @@
 //! This layer sits above the swarm, which sees a release as one plain patch of which each player
 //! wants some generations. `docs/guide/installs.md` is the guide.
 
+mod channel;
 mod error;
 pub mod format;
 mod game;

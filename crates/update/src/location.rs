@@ -34,7 +34,7 @@ pub fn load_manifest_unless_stopped(
     tell: runtime::Tell,
 ) -> Result<runtime::Loaded, Error> {
     let pinned = pinned.into();
-    locking::remember_pin(install, pinned.pin())?;
+    locking::remember_pin(&locking::InstallLock::new(install), pinned.pin())?;
     load(location, pinned, install, controls, tell)
 }
 

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -20,13 +21,46 @@ const MAKE_WAY: &str = "make-way";
 /// A sharer that is stopped lets go within a second, unless its disk hangs.
 const MAKE_WAY_WITHIN: Duration = Duration::from_secs(20);
 
+/// An install's lock for a whole run. It is taken at its first use, since that makes the game's folder.
+pub(crate) struct InstallLock {
+    install: PathBuf,
+    /// With the updater's folder, and the game's.
+    held: OnceLock<(Lock, Place, Place)>,
+}
+
+impl InstallLock {
+    pub(crate) fn new(install: &Path) -> Self {
+        Self { install: install.into(), held: OnceLock::new() }
+    }
+
+    pub(crate) fn install(&self) -> &Path {
+        &self.install
+    }
+
+    /// Takes the lock, unless it is held already.
+    pub(crate) fn disk(&self) -> Result<Disk, Error> {
+        if let Some(disk) = self.disk_if_held() {
+            return Ok(disk);
+        }
+        let taken = take(&self.install)?;
+        let (_, own, root) = self.held.get_or_init(|| taken);
+        Ok(Disk::of(own.clone(), root.clone()))
+    }
+
+    pub(crate) fn disk_if_held(&self) -> Option<Disk> {
+        self.held.get().map(|(_, own, root)| Disk::of(own.clone(), root.clone()))
+    }
+}
+
 /// The first thing that an update does, so that the pin outlasts whatever becomes of the run.
-pub(crate) fn remember_pin(install: &Path, pinned: Option<runtime::PeerId>) -> Result<(), Error> {
+pub(crate) fn remember_pin(
+    lock: &InstallLock,
+    pinned: Option<runtime::PeerId>,
+) -> Result<(), Error> {
     match pinned {
         // Notes that cannot be read are met again when the release is admitted.
-        Some(publisher) if matches!(crate::install::pinned_publisher(install), Ok(None)) => {
-            let (_lock, disk) = lock(install)?;
-            crate::install::pin_first(&disk, publisher)
+        Some(publisher) if matches!(crate::install::pinned_publisher(&lock.install), Ok(None)) => {
+            crate::install::pin_first(&lock.disk()?, publisher)
         }
         _ => Ok(()),
     }
@@ -40,19 +74,24 @@ pub fn cancel(install: &Path) -> Result<(), Error> {
 
 /// The same. If the run was [only to fetch](Options::fetch_only), the game's choice of parts stays.
 pub fn cancel_run(install: &Path, fetch_only: bool) -> Result<(), Error> {
-    let own = install.join(OWN_FOLDER);
+    cancel_under(&InstallLock::new(install), fetch_only)
+}
+
+/// The same, for a run that may hold the lock.
+pub(crate) fn cancel_under(lock: &InstallLock, fetch_only: bool) -> Result<(), Error> {
+    let own = lock.install.join(OWN_FOLDER);
     if files::if_present(own.symlink_metadata()).to("read", &own)?.is_none() {
         return Ok(());
     }
-    let (_lock, disk) = lock(install)?;
+    let disk = lock.disk()?;
     ensure_nothing_kept(&disk, crate::install::clear_cancelled(&disk, None, fetch_only)?)
 }
 
 /// Deletes what has been fetched ahead for these releases.
 pub(crate) fn cancel_fetches(install: &Path, releases: &[runtime::Manifest]) -> Result<(), Error> {
+    let lock = InstallLock::new(install);
     releases.iter().try_for_each(|release| {
-        let (_lock, disk) = lock(install)?;
-        crate::install::clear_cancelled(&disk, Some(release), true).map(drop)
+        crate::install::clear_cancelled(&lock.disk()?, Some(release), true).map(drop)
     })
 }
 
@@ -63,11 +102,6 @@ pub(crate) fn ensure_nothing_kept(disk: &Disk, is_cleared: bool) -> Result<(), E
         Some(_) => Err(Error::CancelledButKept),
         None => Ok(()),
     }
-}
-
-/// Whether an update has been here, so that taking the lock makes no folder.
-pub(crate) fn has_own_folder(install: &Path) -> bool {
-    install.join(OWN_FOLDER).is_dir()
 }
 
 /// See [`Options::default_state`](crate::Options::default_state).
@@ -88,11 +122,11 @@ pub(crate) fn kept_within(
 }
 
 /// Takes the install's lock. A launcher that only shares from there is first asked to make way.
-pub(crate) fn lock(install: &Path) -> Result<(Lock, Disk), Error> {
+fn take(install: &Path) -> Result<(Lock, Place, Place), Error> {
     let take = || {
         let (own, root) = open_folders(install)?;
         let _no_sharer = await_the_sharer(&own)?;
-        Ok(Lock::take(own.join(LOCK))?.map(|lock| (lock, Disk::of(own, root))))
+        Ok(Lock::take(own.join(LOCK))?.map(|lock| (lock, own, root)))
     };
     let lock = take().map_err(|error| match &error {
         runtime::Error::File { reason, .. }

@@ -1,14 +1,10 @@
 //! Asking the origins for the game's ledger, outside a download.
-//!
-//! A stale copy of a channel has the same bytes as it had while it was the latest, so no file can show that.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use patchswarm_runtime::{self as runtime, Act, Cleared, ClockPolicy, Controls, Manifest};
-use patchswarm_trust::Ledger;
 
 use crate::Error;
-use crate::release::loader_for;
 
 /// What one round of asking has brought.
 pub(crate) struct Answer {
@@ -36,36 +32,30 @@ pub(crate) fn ask(peer: &runtime::Options, controls: &Controls) -> Result<Answer
     if controls.is_stopped() { Err(Error::Stopped) } else { Ok(Answer { manifest, cleared }) }
 }
 
-/// The manifest under the origins' ledger or, if none answers, under the one at the store's direct URL. That shows
-/// which release has followed a withdrawn one, and confirms nothing.
-pub(crate) fn latest(manifest: &Manifest, controls: &Controls) -> Option<Manifest> {
-    let origins = &manifest.terms().origins;
-    let exchange = runtime::exchange_unless_stopped(manifest, origins, controls).ok();
-    let has_news = |it: &runtime::Exchange| it.manifest.ledger() != manifest.ledger();
-    exchange.filter(|it| !it.answered.is_empty() || has_news(it)).map(|it| it.manifest).or_else(
-        || {
-            let url = manifest.ledger()?.keys().store.as_ref()?.direct_ledger()?;
-            let (bytes, _) = loader_for(manifest, controls).read(url.as_ref()).ok()?;
-            Some(manifest.with_ledger(&Ledger::from_copy(&bytes).ok()?).0)
-        },
-    )
-}
-
 /// Whether the manifest came by a channel that does not give it to this install in the ledger that is in force.
 pub(crate) fn is_superseded(manifest: &Manifest) -> bool {
     manifest.followed().is_some()
         && manifest.channel_state().is_none_or(|it| !it.gives(manifest.id(), manifest.cohort()))
 }
 
-/// The peer's manifest, once the origins have had their say about a site whose ledger has forked from the
-/// install's. A question by the channel would end at once, since the install's side names another release.
-pub(crate) fn past_a_fork(peer: &runtime::Options, controls: &Controls) -> Result<Manifest, Error> {
-    let Some(followed) = peer.manifest.followed().filter(|_| is_superseded(&peer.manifest)) else {
-        return Ok(peer.manifest.clone());
-    };
+/// The peer's manifest under all that the origins have to say. A question by its channel would end at once, if the
+/// ledger that it begins with names another release.
+pub(crate) fn ask_whatever_is_named(
+    peer: &runtime::Options,
+    controls: &Controls,
+) -> Result<Manifest, Error> {
+    let Some(followed) = peer.manifest.followed() else { return Ok(ask(peer, controls)?.manifest) };
     let (manifest, location) = (peer.manifest.unfollowed(), followed.manifest_at.first().cloned());
     let bare = runtime::Options { manifest, location, ..peer.clone() };
     Ok(ask(&bare, controls)?.manifest.following(followed.clone()))
+}
+
+/// The peer's manifest, once the origins have had their say about a site whose ledger has forked from the install's.
+pub(crate) fn past_a_fork(peer: &runtime::Options, controls: &Controls) -> Result<Manifest, Error> {
+    match is_superseded(&peer.manifest) {
+        true => ask_whatever_is_named(peer, controls),
+        false => Ok(peer.manifest.clone()),
+    }
 }
 
 /// The Unix time, in milliseconds, at which the manifest's channel expires, if it ever does.

@@ -1,6 +1,8 @@
-//! What lasts from one release to the next within one run: the place in the swarm, and the time to linger.
+//! What lasts from one release to the next within one run: the install's lock, the ledger, the place in the swarm, and
+//! the time to linger.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::thread;
@@ -10,14 +12,21 @@ use patchswarm_runtime::{ChannelCopy, Controls, Manifest, Swarms};
 use patchswarm_trust::PatchId;
 
 use crate::Report;
+use crate::channel::Channel;
 use crate::install::Pace;
+use crate::locking::InstallLock;
 use crate::release::loader_for;
+use crate::waits::Stopwatch;
 
 /// Between tries at the manifest of a rollout's other release.
 const RETRY_PAUSE: Duration = Duration::from_secs(30);
 
 pub(crate) struct Session {
     pub(crate) swarms: Swarms,
+    pub(crate) lock: Arc<InstallLock>,
+    pub(crate) channel: Channel,
+    /// Present for an update.
+    pub(crate) stopwatch: Option<Arc<Stopwatch>>,
     linger: Duration,
     /// When the game was first ready, or all was first fetched.
     ready_at: OnceLock<Instant>,
@@ -30,17 +39,40 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub(crate) fn new(linger: Duration, pace: &Pace) -> Self {
+    /// `seed` is the install's lot.
+    pub(crate) fn new(
+        install: &Path,
+        seed: Option<[u8; 16]>,
+        linger: Duration,
+        pace: &Pace,
+    ) -> Self {
+        let lock = Arc::new(InstallLock::new(install));
+        let channel = Channel::new(lock.clone(), seed);
         let tell = pace.tell.clone();
         let swarms =
             Swarms::of_a_player(&pace.controls, move |it| tell(Report::Peer(Box::new(it))));
         let (ready_at, is_in_the_background, companions, loading) = Default::default();
-        Self { swarms, linger, ready_at, is_in_the_background, companions, loading }
+        Self {
+            swarms,
+            lock,
+            channel,
+            stopwatch: None,
+            linger,
+            ready_at,
+            is_in_the_background,
+            companions,
+            loading,
+        }
     }
 
     /// How much longer the update lingers. The first call begins that.
     pub(crate) fn linger_left(&self) -> Duration {
         self.linger.saturating_sub(self.ready_at.get_or_init(Instant::now).elapsed())
+    }
+
+    /// Whether that has begun.
+    pub(crate) fn is_lingering(&self) -> bool {
+        self.ready_at.get().is_some()
     }
 
     pub(crate) fn is_in_the_background(&self) -> bool {

@@ -13,7 +13,7 @@ use crate::install::{Disk, Download, Pace, Profile, Supply, remember, shared_obj
 use crate::locking::{SharingLock, kept_within};
 use crate::session::Session;
 use crate::swarm::Swarm;
-use crate::switching::{load_live, watched};
+use crate::switching::watched;
 use crate::{Error, Options, Release, Target, origins, updater};
 
 /// The game and what is kept for sharing then take 1.1 times the game's size.
@@ -61,8 +61,10 @@ impl Sharing {
 /// How sharing has ended, if not with an error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Shared {
-    /// Nothing that is kept is of use to the channel's players.
+    /// Nothing is kept, or the game has no swarm.
     Nothing,
+    /// Nothing that is kept is of use to the players of the channel's present release.
+    NothingForNow,
     /// The budget for uploads is spent.
     Enough,
     /// Another process wants to update the game.
@@ -71,7 +73,7 @@ pub(crate) enum Shared {
 
 /// Deletes what is kept beyond `bytes_max`. `ready` is the release that the game holds in full.
 pub(crate) fn trim(install: &Path, ready: Option<PatchId>, bytes_max: u64) -> Result<(), Error> {
-    if !has_objects(install)? {
+    if !Disk::existing(install)?.map_or(Ok(false), |disk| shared_objects::is_any_here(&disk))? {
         return Ok(());
     }
     let (_lock, disk) = SharingLock::take(install)?;
@@ -103,9 +105,11 @@ pub(crate) fn share(
     let follow_the_channel = || {
         let mut options = target.load_latest(&own, adjust)?;
         loop {
-            match serve(&disk, &options, &Pace::new(own.clone(), pace.tell.clone())) {
+            let pace = &Pace::new(own.clone(), pace.tell.clone());
+            let session = Session::new(&options.install, options.seed()?, Duration::MAX, pace);
+            match serve(&disk, &options, pace, &session) {
                 Err(Error::Superseded(heard)) => {
-                    let next = load_live(&heard, &own)?;
+                    let next = session.channel.load(&heard, &own)?;
                     if next.id() == heard.id() {
                         return Err(Error::Superseded(heard));
                     }
@@ -122,7 +126,7 @@ pub(crate) fn share(
     }
 }
 
-fn serve(disk: &Disk, options: &Options, pace: &Pace) -> Result<Shared, Error> {
+fn serve(disk: &Disk, options: &Options, pace: &Pace, session: &Session) -> Result<Shared, Error> {
     options.peer.check()?;
     updater::check_meant(options)?;
     origins::ensure_unexpired(&options.peer, &pace.controls)?;
@@ -131,13 +135,15 @@ fn serve(disk: &Disk, options: &Options, pace: &Pace) -> Result<Shared, Error> {
     remember(&manifest)?;
     let release = Release::maybe_sealed(manifest.clone(), None)?;
     updater::tell_of_the_release(&release, options, pace);
-    let has_a_swarm = !manifest.terms().origins.is_empty();
-    let objects = shared_objects::of(disk, &release)?.filter(|_| has_a_swarm);
-    let Some(objects) = objects else { return Ok(Shared::Nothing) };
+    if manifest.terms().origins.is_empty() {
+        return Ok(Shared::Nothing);
+    }
+    let Some(objects) = shared_objects::of(disk, &release)? else {
+        return Ok(Shared::NothingForNow);
+    };
 
     let peer = runtime::Options { manifest, ..kept_within(disk, &options.install, &options.peer) };
-    let session = Session::new(Duration::MAX, pace);
-    let mut swarm = Swarm::new(peer, Download::folder(disk), &session, pace.clone());
+    let mut swarm = Swarm::new(peer, Download::folder(disk), session, pace.clone());
     (swarm.lingers, swarm.ask_for, swarm.remember) = (true, Duration::ZERO, &remember);
     swarm.clearance()?;
     swarm.note_ready();

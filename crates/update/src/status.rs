@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use patchswarm_runtime::{self as runtime, Controls};
-use patchswarm_trust::{Cohort, PatchId};
+use patchswarm_runtime::{self as runtime, Controls, Manifest};
+use patchswarm_trust::PatchId;
 use serde::Serialize;
 
+use crate::channel::Channel;
 use crate::install::{Choice, Disk, Pace, Profile, cost, recorded};
+use crate::locking::InstallLock;
 use crate::origins::{self, ensure_unexpired, is_superseded};
-use crate::{Condition, Error, Options, Target, switching, updater};
+use crate::{Condition, Error, Options, Target, updater};
 
 /// The first may show that the channel has gone on, and the second is then about its new release.
 const QUESTIONS_MAX: u32 = 2;
@@ -29,7 +31,8 @@ pub struct Status {
     pub sealed: bool,
     /// Its parts, in their order. A sealed one shows none.
     pub parts: Vec<PartStatus>,
-    /// Whether the game is that release, has just the chosen parts, is ready, and knows of any new key.
+    /// Whether the game is that release, has just the chosen parts, is ready, and knows of any new key. It is
+    /// false if the release is withdrawn, and during a rollout in which the install has yet to draw its lot.
     pub up_to_date: bool,
     /// Whether an origin has just confirmed that `latest` stands, and that its channel names it. Otherwise all of
     /// this may rest on a stale copy.
@@ -78,10 +81,8 @@ impl Target {
 pub fn status(options: &Options, controls: &Controls) -> Result<Status, Error> {
     options.peer.check()?;
     let mut options = options.clone();
-    options.peer.manifest = origins::past_a_fork(&options.peer, controls)?;
-    if let Some(seed) = options.cohort.as_deref().map(Cohort::seed_of) {
-        options.peer.manifest = switching::for_seed(&options.peer.manifest, seed, controls)?;
-    }
+    let channel = Channel::new(Arc::new(InstallLock::new(&options.install)), options.seed()?);
+    options.peer.manifest = channel.first(&options.peer, controls)?;
     let mut weighed = weigh(&options, controls);
     let mut questions = 0;
     loop {
@@ -91,8 +92,14 @@ pub fn status(options: &Options, controls: &Controls) -> Result<Status, Error> {
         }
         let answer = origins::ask(&options.peer, controls)?;
         let (confirmed, heard) = (answer.is_confirmed(), answer.manifest);
-        let successor = match is_superseded(&heard).then(|| switching::load_live(&heard, controls))
-        {
+        channel.hear(&heard);
+        // A question about a withdrawn release ends at once, and a cache may hide what has taken its place.
+        while heard.withdrawal().is_some()
+            && !channel.has_gone_on(&heard)
+            && channel.ask(&options.peer, controls)
+        {}
+        let heard = channel.current(&heard);
+        let successor = match is_superseded(&heard).then(|| channel.load(&heard, controls)) {
             // A withdrawal can be told, though the site lacks what has replaced the release.
             Some(Err(_)) if heard.withdrawal().is_some() => None,
             loaded => loaded.transpose()?,
@@ -110,7 +117,14 @@ pub fn status(options: &Options, controls: &Controls) -> Result<Status, Error> {
     }
 }
 
-fn weigh(options: &Options, controls: &Controls) -> Result<Status, Error> {
+/// Whether an update would draw the install's lot, and a rollout may then take it.
+fn may_be_drawn(manifest: &Manifest) -> bool {
+    manifest.cohort().is_some_and(|it| it.seed.is_none())
+        && manifest.channel_state().is_some_and(|it| it.percent > 0)
+}
+
+/// The same with no question, by the ledger that the manifest has.
+pub(crate) fn weigh(options: &Options, controls: &Controls) -> Result<Status, Error> {
     let Options { install, peer, parts, .. } = options;
     updater::check_meant(options)?;
     ensure_unexpired(peer, controls)?;
@@ -146,6 +160,8 @@ fn weigh(options: &Options, controls: &Controls) -> Result<Status, Error> {
         sealed: release.is_sealed(),
         parts: whole.parts.iter().zip(1..=u8::MAX).map(part).collect(),
         up_to_date: up_to_date
+            && manifest.withdrawal().is_none()
+            && !may_be_drawn(manifest)
             && !manifest.game().is_some_and(|it| profile.lacks_a_handover_of(it)),
         confirmed: false,
         download_bytes,

@@ -14,8 +14,9 @@ use patchswarm_runtime::{
 };
 use patchswarm_trust::{Manifest, UnlockKey};
 
+use crate::channel::{Rounds, word_lasts};
 use crate::install::{Cleared, Download, News, POLL, Pace, Supply};
-use crate::origins::is_superseded;
+use crate::origins::{expiry_ms, is_superseded};
 use crate::session::Session;
 use crate::{Error, Report};
 
@@ -25,6 +26,9 @@ const STARVED_AFTER: u32 = 20;
 
 /// The same while no origin's keys come, when no server's repair is to be expected.
 const STARVED_ALONE_AFTER: u32 = 4;
+
+/// After its first question, a way back that has no confirmation asks for so long before the live release is tried again.
+const WAY_BACK_ROUND: Duration = Duration::from_secs(30);
 
 pub(crate) struct Swarm<'a> {
     options: runtime::Options,
@@ -66,6 +70,8 @@ struct Heard {
     key: Arc<Mutex<Option<DatedKey>>>,
     starving: Arc<Mutex<Option<Starving>>>,
     key_interval: Duration,
+    /// When the latest of the origins' keys came.
+    keys_at: Arc<Mutex<Option<Instant>>>,
     /// Whether a peer has reported its progress.
     has_reported: Arc<AtomicBool>,
 }
@@ -85,6 +91,7 @@ impl Heard {
             runtime::Report::Progress(status) => {
                 self.has_reported.store(true, Ordering::Relaxed);
                 let key_age = status.detail.key_age_ms.map(Duration::from_millis);
+                *self.keys_at() = key_age.and_then(|age| Instant::now().checked_sub(age));
                 self.note_stall(status.stalled, key_age);
             }
             runtime::Report::Unlocked { key, at_ms } => {
@@ -100,11 +107,15 @@ impl Heard {
     /// Only a block ends the starving, and no moment without links does.
     fn note_stall(&self, stalled: Option<runtime::Stall>, key_age: Option<Duration>) {
         let has_keys = stalled == Some(runtime::Stall::NoBlocks)
-            && key_age.is_some_and(|it| it < 3 * self.key_interval);
+            && key_age.is_some_and(|it| it < word_lasts(self.key_interval));
         let mut starving = self.starving();
         let lasting = starving.filter(|it| it.has_keys || !has_keys);
         *starving =
             stalled.map(|_| lasting.unwrap_or(Starving { since: Instant::now(), has_keys }));
+    }
+
+    fn keys_at(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.keys_at.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn starving(&self) -> MutexGuard<'_, Option<Starving>> {
@@ -202,6 +213,49 @@ impl<'a> Swarm<'a> {
         }
         self.options.manifest = heard;
         Ok(())
+    }
+
+    /// Until when a later ledger would come by itself, as the origins' keys do.
+    pub(crate) fn hears_the_origins_until(&self) -> Option<Instant> {
+        self.heard.keys_at().map(|at| at + word_lasts(self.heard.key_interval))
+    }
+
+    /// For [`listen`](Self::listen).
+    pub(crate) fn rounds(&self) -> Rounds {
+        Rounds::of_the_servers(self.heard.key_interval)
+    }
+
+    /// For a peer that has saved, and waits. It reads the channel's site by itself, which a cache may keep stale. So
+    /// while it hears no origin, this has it ask them and the store in these `rounds`. It does not block.
+    pub(crate) fn listen(&self, rounds: &mut Rounds) {
+        let manifest = &self.options.manifest;
+        if self.hears_the_origins_until().is_none_or(|it| it <= Instant::now())
+            && manifest.followed().is_some()
+            && rounds.take_a_turn()
+            // Such a question would go on until a renewal came.
+            && expiry_ms(manifest).is_none_or(|it| it > runtime::unix_ms())
+        {
+            self.running.iter().for_each(|it| _ = it.asker.ask(Act::Keep, &|| true));
+        }
+    }
+
+    /// The Unix time at which the channel expires, unless that has passed and no source has a renewal.
+    pub(crate) fn next_expiry_ms(&self) -> Option<u64> {
+        let channel = &self.session.channel;
+        let ahead = || {
+            let expiry_ms = expiry_ms(&channel.current(&self.options.manifest)).unwrap_or(u64::MAX);
+            Some(expiry_ms).filter(|it| *it > runtime::unix_ms())
+        };
+        ahead().or_else(|| channel.ask(&self.options, &self.pace.controls).then(ahead)?)
+    }
+
+    /// Fails as if the channel had gone on, if this is a way back and the live release is to be had instead.
+    fn keep_to_a_way_back(&self) -> Result<(), Error> {
+        let channel = &self.session.channel;
+        match channel.turn_to_the_live_release(&self.options, &self.pace.controls) {
+            true => Err(Error::Superseded(channel.current(&self.options.manifest).into())),
+            false => Ok(()),
+        }
     }
 
     /// One that the publisher has signed, if it has come since the last call.
@@ -415,6 +469,7 @@ impl Supply for Swarm<'_> {
 
     fn news(&mut self, is_idle: bool) -> Result<News, Error> {
         self.ensure_live()?;
+        self.running.as_ref().map(|it| it.asker.ensure_not_refused()).transpose()?;
         let (mut news, mut wait) = (News::default(), if is_idle { POLL } else { Duration::ZERO });
         while let Some(running) = self.running.as_ref().filter(|_| !news.is_saved) {
             match running.reports.recv_timeout(std::mem::take(&mut wait)) {
@@ -432,6 +487,7 @@ impl Supply for Swarm<'_> {
             is_idle && it.since.elapsed() > intervals * self.heard.key_interval
         };
         let starved = self.heard.starving().take_if(is_over).and(self.running.as_ref());
+        starved.map(|_| self.keep_to_a_way_back()).transpose()?;
         Ok(News { offered_instead: starved.map(|it| it.selected.offered()), ..news })
     }
 
@@ -459,7 +515,20 @@ impl Supply for Swarm<'_> {
     }
 
     fn clearance(&mut self) -> Result<Cleared, Error> {
-        self.ask(Act::Commit, self.ask_for)
+        if self.options.manifest.leads_back_to().is_none() {
+            return self.ask(Act::Commit, self.ask_for);
+        }
+        let (since, mut patience) = (Instant::now(), Duration::ZERO);
+        loop {
+            match self.ask(Act::Commit, patience) {
+                Err(Error::Runtime(runtime::Error::Unconfirmed)) => self.keep_to_a_way_back()?,
+                answer => return answer,
+            }
+            patience = self.ask_for.saturating_sub(since.elapsed()).min(WAY_BACK_ROUND);
+            if patience.is_zero() {
+                return Err(runtime::Error::Unconfirmed.into());
+            }
+        }
     }
 
     fn prompt_clearance(&mut self) -> Result<Cleared, Error> {
@@ -508,7 +577,7 @@ mod tests {
         let mut options = options(folder.path());
         // It ends before it calls anybody.
         options.publisher = Some(Identity::from_bytes(&[2; 32]).id());
-        let session = Session::new(Duration::ZERO, &Pace::unwatched());
+        let session = Session::new(folder.path(), None, Duration::ZERO, &Pace::unwatched());
         let mut swarm = Swarm::new(options, folder.path().into(), &session, Pace::unwatched());
         let download = Download::empty(&swarm.options.manifest);
         swarm.pace.controls.cancel();

@@ -142,7 +142,7 @@ fn status_behind_a_stale_cache_tells_of_the_live_release_and_of_a_withdrawal() {
     launch.succeed(&format!(
         "withdraw {WWW} --publisher-key r1/publisher.key --reason crashes --release v1"
     ));
-    assert_eq!(status(), json!(["v1", true, "crashes", false]));
+    assert_eq!(status(), json!(["v1", false, "crashes", false]));
 }
 
 #[test]

@@ -49,6 +49,25 @@ fn an_empty_ticket_does_not_keep_a_game_half_updated() {
 }
 
 #[test]
+fn a_half_updated_game_is_finished_while_its_channel_is_silent() {
+    let Some(launch) = half_updated() else { return };
+    let root = launch.path("");
+    let url = crate::web::scripted(move |path, caller| {
+        while !patchswarm_update::installed(&root.join("game"))
+            .is_ok_and(|it| it.is_none_or(|it| it.ready))
+        {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+        match fs::read(root.join(path[1..].split('?').next().unwrap())) {
+            Ok(bytes) => crate::web::reply(caller, 200, &bytes),
+            Err(_) => crate::web::reply(caller, 404, b""),
+        }
+    });
+    update(&launch, &format!("{url}/beta.channel"), "--trust-source").expect_success();
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
 fn a_withdrawal_is_told_of_once_its_half_updated_game_is_finished() {
     let Some(launch) = half_updated() else { return };
     crate::channels::withdraw(&launch, 2);

@@ -202,11 +202,12 @@ impl Node {
         let mut wishes = vec![Wish::Forget; cx.generations() as usize];
         for (place, own) in cx.reaches.own.iter().enumerate() {
             let is_fetched = |number| match cx.role {
+                _ if own.manifest.withdrawal().is_some() => false,
                 Role::Player => {
                     place == 0
                         && self.holdings.selection.as_ref().is_none_or(|it| it.contains(&number))
                 }
-                Role::Origin | Role::Seeder => own.manifest.withdrawal().is_none(),
+                Role::Origin | Role::Seeder => true,
             };
             for number in own.numbering.numbers() {
                 let wish = &mut wishes[number as usize];

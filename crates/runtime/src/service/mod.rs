@@ -73,7 +73,10 @@ impl<B: Serialize + Sync> Request<'_, B> {
             for server in self.servers {
                 match self.ask(client, server, &mut asked_for).await {
                     Err(down @ ServiceError::Down { .. }) => failure = down,
-                    answer => return answer,
+                    answer => {
+                        waits::begin_at(server);
+                        return answer;
+                    }
                 }
             }
             // A crowd that was turned away together must not come back together.
@@ -108,7 +111,9 @@ impl<B: Serialize + Sync> Request<'_, B> {
             (200, _) => {
                 serde_json::from_slice(&reply.body).map_err(|_| down(FetchError::Page.to_string()))
             }
-            (429 | 500.., Ok(refusal)) => Err(down(format!("cannot answer: {}", refusal.message))),
+            (408 | 429 | 500.., Ok(refusal)) => {
+                Err(down(format!("cannot answer: {}", refusal.message)))
+            }
             (_, Ok(refusal)) => Err(ServiceError::Refused(refusal)),
             (status, Err(_)) => Err(down(format!("answered {status}"))),
         }
@@ -122,4 +127,31 @@ pub fn servers_of(manifest: &Manifest, peer: &patchswarm_trust::PeerId) -> Vec<S
     let first = usize::from(peer.0[0]).checked_rem(servers.len()).unwrap_or(0);
     servers.rotate_left(first);
     servers
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_that_has_timed_out_at_the_service_is_no_refusal() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let servers = &[format!("http://{}", listener.local_addr().unwrap())];
+        std::thread::spawn(move || {
+            let (mut caller, body) =
+                (listener.accept().unwrap().0, r#"{"error":"slow","message":"too slow"}"#);
+            _ = caller.read(&mut [0; 4096]);
+            write!(caller, "HTTP/1.1 408 \r\nContent-Length: {}\r\n\r\n{body}", body.len())
+                .unwrap();
+            caller.read_to_end(&mut Vec::new()).ok();
+        });
+        let (asker, patience) = (Asker::Bearer("token"), Duration::ZERO);
+        let request = Request { servers, method: "POST", path: "/", asker, body: &(), patience };
+        let answer = request.send_by::<()>(&Client::direct().unwrap()).await;
+        assert!(
+            matches!(answer, Err(ServiceError::Down { reason, .. }) if reason.contains("too slow"))
+        );
+    }
 }

@@ -6,7 +6,8 @@
 //! | file | holds | if damaged |
 //! | --- | --- | --- |
 //! | `identity.key`, `identity-spare.key` | the peer's secret key | restored from the other; with both damaged, a new key on an open patch, and otherwise an error |
-//! | `home` | inside a game, which computer and path this is | ignored |
+//! | `home`, `home-folder` | inside a game, which computer, path and folder this is | ignored |
+//! | `lot` | inside a game, its lot in every rollout | drawn again |
 //! | `culprits.PATCH` | the origins' logs, and when each suspended peer first called | cut at the damage, and fetched again |
 //! | `evidence/CULPRIT.PATCH.proof` | one proof, verified at every start; `CULPRIT.late` marks an open patch's surplus | deleted, and fetched again |
 //! | `proofs.PATCH` | a second copy of proofs that came in a flood, so that one sync covers them | cut at the damage |
@@ -28,6 +29,7 @@ mod flooded;
 mod home;
 mod identity;
 mod journal;
+mod lot;
 mod moving;
 mod noting;
 mod ownership;
@@ -55,6 +57,7 @@ use evidence::Journals;
 pub(crate) use evidence::{Evidence, Kept};
 pub(crate) use flooded::Flooded;
 pub(crate) use journal::Journal;
+pub use lot::{keep_lot, lot_in};
 pub use moving::{claim_state, move_records, retire_state};
 pub(crate) use noting::{Known, known_in};
 pub(crate) use ownership::{Claim, Fingerprint, Ownership};
@@ -103,13 +106,24 @@ pub(crate) fn kept_identity(state: &Place) -> Option<Identity> {
     identity::read(state).ok().flatten()
 }
 
-/// A ticket in a state folder that admits its `peer` to this patch.
+/// One of the tickets in a state folder that admits its `peer` to this patch, whichever release it was kept for.
+pub fn remembered_ticket(state: &Path, manifest: &Manifest, peer: &PeerId) -> Option<Ticket> {
+    kept_ticket(&Place::named_folder(state), manifest, peer)
+}
+
 pub(crate) fn kept_ticket(state: &Place, manifest: &Manifest, peer: &PeerId) -> Option<Ticket> {
-    [TICKET, &for_patch(TICKET, manifest.id())].into_iter().find_map(|name| {
+    let fitting = |name: &str| {
         let bytes = files::persistently(|| files::read_own(state.join(name))).ok()??;
-        let ticket: Ticket = files::text(&bytes).parse().ok()?;
-        ticket.may_admit(manifest, peer).is_ok().then_some(ticket)
-    })
+        files::text(&bytes).parse::<Ticket>().ok()?.fitted_to(manifest, peer).ok()
+    };
+    let of_another_release = || {
+        let files = files::children(state).ok()?;
+        let names = files.iter().filter_map(|it| it.file_name()?.to_str());
+        names.filter(|it| it.starts_with(TICKET)).find_map(fitting)
+    };
+    fitting(TICKET)
+        .or_else(|| fitting(&for_patch(TICKET, manifest.id())))
+        .or_else(of_another_release)
 }
 
 /// Gives the state folder `to` the identity of `from`, as peers that share a [`Host`](crate::Host)

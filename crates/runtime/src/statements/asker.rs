@@ -2,12 +2,15 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use patchswarm_protocol::statements::{Act, Cleared};
 use patchswarm_trust::Manifest;
 use tokio::sync::Notify;
+
+use crate::Error;
+use crate::service_error::{Refusal, ServiceError};
 
 /// How soon whoever waits notices that it should give up.
 const POLL: Duration = Duration::from_millis(10);
@@ -24,6 +27,7 @@ struct Shared {
     is_put: Notify,
     keeps_the_peer: AtomicBool,
     is_ticketless: AtomicBool,
+    refusal: OnceLock<Refusal>,
 }
 
 pub(crate) type Question = (Act, Sender<Cleared>);
@@ -60,6 +64,15 @@ impl Asker {
 
     pub(crate) fn set_ticketless(&self, is: bool) {
         self.0.is_ticketless.store(is, Ordering::SeqCst);
+    }
+
+    /// Fails if the service has refused a player that had begun without a ticket. Its download must end.
+    pub fn ensure_not_refused(&self) -> Result<(), Error> {
+        self.0.refusal.get().map_or(Ok(()), |it| Err(ServiceError::Refused(it.clone()).into()))
+    }
+
+    pub(crate) fn note_refusal(&self, refusal: Refusal) {
+        self.0.refusal.get_or_init(|| refusal);
     }
 
     /// The manifest under the peer's latest ledger, if the peer has had news since the last call.

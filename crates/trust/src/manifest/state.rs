@@ -154,6 +154,13 @@ impl Manifest {
         self.ledger()?.channel(&self.followed()?.name)
     }
 
+    /// The live release, if a channel offers this manifest as a way back to it.
+    pub fn leads_back_to(&self) -> Option<PatchId> {
+        let id = self.id();
+        let is_a_way = |it: &&ChannelState| it.names(id) && ![it.live, it.next].contains(&Some(id));
+        self.ledger()?.channels().map(|(_, it)| it).find(is_a_way)?.live
+    }
+
     /// Whether this is a withdrawal of the patch that counts: one that has been seen before, or one by the
     /// manifest's publisher, the owner or a granted key. A stopped key's is void.
     pub(super) fn is_withdrawn_by(&self, statement: &Statement) -> bool {

@@ -62,7 +62,7 @@ impl Sharer {
             Ok(Shared::Enough) => {
                 (Some(Rest::UntilAChange), Some("the cap on uploads has been reached".into()))
             }
-            Ok(Shared::MadeWay) => (Some(later), None),
+            Ok(Shared::MadeWay | Shared::NothingForNow) => (Some(later), None),
             Err(error) => (Some(later), Some(why_not_shared(error))),
         };
         *self = Self { rest, message, pause, ..Self::default() };

@@ -19,7 +19,8 @@ pub(crate) fn kept_manifest(install: &Path, location: &Path) -> Result<Option<Lo
     let source = target.manifest.as_ref().filter(|(source, _)| source.is_at(location));
     let Some(((source, _), manifest)) = source.zip(target.manifest()) else { return Ok(None) };
     let (mut manifest, found_at) = (with_its_game(&manifest), source.found_at(location));
-    if let Some(memory) = Profile::read(&disk)?.memory(&disk)? {
+    let profile = Profile::read(&disk)?;
+    if let Some(memory) = profile.memory(&disk)? {
         manifest = manifest.with_memory(&memory);
     }
     let name = file_name_of(location);
@@ -27,6 +28,8 @@ pub(crate) fn kept_manifest(install: &Path, location: &Path) -> Result<Option<Lo
         return Ok(Some(Loaded { manifest, found_at }));
     }
     let (location, manifest_at) = (location.into(), Vec::from_iter(found_at));
-    let followed = Followed { name, location, hints: Vec::new(), manifest_at, cohort: None };
+    // The commit may not have touched the game, and its rollout may have been stopped since.
+    let cohort = Some(profile.cohort(&disk)?);
+    let followed = Followed { name, location, hints: Vec::new(), manifest_at, cohort };
     Ok(Some(Loaded { manifest: manifest.following(followed), found_at: None }))
 }

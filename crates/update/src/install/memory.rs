@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use patchswarm_runtime::{self as runtime, file_name_of};
-use patchswarm_trust::{Cohort, Game, Ledger, Manifest, Memory, PeerId, Relation};
+use patchswarm_trust::{Cohort, Game, Ledger, Manifest, Memory, PatchId, PeerId, Relation};
 
-use super::disk::Disk;
+use super::disk::{Disk, STATE};
 use super::notes::unless_full;
 use super::profile::{Arrival, Profile};
 use super::record::Record;
@@ -20,28 +20,43 @@ pub(crate) struct Request<'a> {
     pub(crate) allow_older: bool,
 }
 
-/// The memory of the game in this folder, if any release has been admitted there.
-pub(crate) fn memory_of(install: &Path) -> Result<Option<Memory>, Error> {
+/// The release that the game in this folder has on record.
+pub(crate) fn holding_of(install: &Path) -> Result<Option<PatchId>, Error> {
     let Some(disk) = Disk::existing(install)? else { return Ok(None) };
-    Profile::read(&disk)?.memory(&disk)
+    Ok(Profile::read(&disk)?.holding(&disk))
+}
+
+/// The publisher's reason, if the game in this folder has heard that this release is withdrawn.
+pub(crate) fn withdrawal_in(install: &Path, release: PatchId) -> Result<Option<String>, Error> {
+    let Some(disk) = Disk::existing(install)? else { return Ok(None) };
+    let memory = Profile::read(&disk)?.memory(&disk)?;
+    Ok(memory.and_then(|it| Some(it.withdrawal(release)?.reason_for(release)?.into())))
 }
 
 /// What decides which of its channel's releases the game in this folder takes.
 pub(crate) fn cohort_of(install: &Path) -> Result<Cohort, Error> {
     let Some(disk) = Disk::existing(install)? else { return Ok(Cohort::default()) };
-    Ok(Profile::read(&disk)?.cohort(&disk))
+    Profile::read(&disk)?.cohort(&disk)
 }
 
-/// Both of these, from one read of the profile.
+/// That and the memory of its game, from one read of the profile.
 pub(crate) fn memory_and_cohort_of(install: &Path) -> Result<(Option<Memory>, Cohort), Error> {
     let Some(disk) = Disk::existing(install)? else { return Ok(Default::default()) };
     let profile = Profile::read(&disk)?;
-    Ok((profile.memory(&disk)?, profile.cohort(&disk)))
+    Ok((profile.memory(&disk)?, profile.cohort(&disk)?))
 }
 
-/// Gives the install this seed for good. The caller holds its lock.
-pub(crate) fn keep_seed(disk: &Disk, seed: [u8; 16]) -> Result<(), Error> {
+/// Gives the install, and every copy of it, the seed of a cohort that has been named. The caller holds its lock.
+pub(crate) fn keep_named_seed(disk: &Disk, seed: [u8; 16]) -> Result<(), Error> {
     Profile::change(disk, |it| it.cohort_seed = Some(seed))
+}
+
+/// Gives the install the seed that was drawn for it, unless it is in a named cohort. The caller holds its lock.
+pub(crate) fn keep_own_seed(disk: &Disk, seed: [u8; 16]) -> Result<(), Error> {
+    match Profile::read(disk)?.cohort_seed {
+        Some(_) => Ok(()),
+        None => Ok(runtime::keep_lot(&disk.place(&disk.own(STATE)), seed)?),
+    }
 }
 
 /// Keeps what has been heard of the install's game, before anything is done by it. At a fork the manifest's side
@@ -61,7 +76,7 @@ pub(crate) fn remember(disk: &Disk, heard: &Manifest) -> Result<(), Error> {
 }
 
 /// The manifest under all that the `held` memory adds to its own.
-fn under(manifest: &Manifest, held: &Memory) -> Manifest {
+pub(crate) fn under(manifest: &Manifest, held: &Memory) -> Manifest {
     let merged = manifest.with_memory(held);
     manifest.ledger().map(|own| merged.with_confirmed_ledger(own).0).unwrap_or(merged)
 }
@@ -71,10 +86,18 @@ fn handovers_of(game: &Game) -> impl Iterator<Item = (PeerId, PeerId)> {
 }
 
 impl Profile {
-    fn cohort(self, disk: &Disk) -> Cohort {
+    pub(super) fn cohort(&self, disk: &Disk) -> Result<Cohort, Error> {
+        let own = || runtime::lot_in(&disk.own(STATE));
+        Ok(Cohort {
+            seed: self.cohort_seed.map_or_else(own, |it| Ok(Some(it)))?,
+            holds: self.holding(disk),
+        })
+    }
+
+    fn holding(&self, disk: &Disk) -> Option<PatchId> {
         // The record is far longer. One that cannot be read is met again by the update.
-        let last = self.last.or_else(|| Record::read_version(disk).ok()?);
-        Cohort { seed: self.cohort_seed, holds: last.map(|it| it.release) }
+        let recorded = || Some(Record::read_version(disk).ok()??.release);
+        self.last.as_ref().map(|it| it.release).or_else(recorded)
     }
 
     pub(super) fn memory(&self, disk: &Disk) -> Result<Option<Memory>, Error> {

@@ -99,7 +99,10 @@ pub(crate) use disk::Disk;
 pub(crate) use download::{Cleared, Download, News, Supply};
 pub(crate) use finishing::finish_mixed;
 pub(crate) use kept_manifest::kept_manifest;
-pub(crate) use memory::{Request, cohort_of, keep_seed, memory_and_cohort_of, memory_of, remember};
+pub(crate) use memory::{
+    Request, cohort_of, holding_of, keep_named_seed, keep_own_seed, memory_and_cohort_of, remember,
+    under, withdrawal_in,
+};
 pub(crate) use pace::{POLL, Pace};
 pub use pace::{Phase, Report};
 pub(crate) use pin::{pin_first, pinned_publisher};

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::Instant;
 
 use patchswarm_runtime::files::FileContext;
 
@@ -168,8 +169,14 @@ pub(super) fn check_paths_unused<'p>(
     pace: &Pace,
     paths: impl Iterator<Item = &'p str>,
 ) -> Result<(), Error> {
-    let user = disk.users(&paths.map(|path| disk.listed(path)).collect(), pace)?.pop_first();
-    user.map_or(Ok(()), |(path, user)| Err(Error::FileInUse { path, user }))
+    let (mut users, since) =
+        (disk.users(&paths.map(|path| disk.listed(path)).collect(), pace)?, Instant::now());
+    while !users.is_empty() && since.elapsed() < disk.scanners_look {
+        pace.go_on()?;
+        std::thread::sleep(disk.scanners_look / 40);
+        users = (disk.find_users)(&users.into_keys().collect())?;
+    }
+    users.pop_first().map_or(Ok(()), |(path, user)| Err(Error::FileInUse { path, user }))
 }
 
 fn can_link(disk: &Disk) -> Result<bool, Error> {
@@ -186,4 +193,33 @@ fn check_movable(path: &Path) -> Result<(), Error> {
     let can_move =
         platform::can_move(path).to("read", path)? && !platform::is_stuck(path).to("read", path)?;
     if can_move { Ok(()) } else { Err(Error::Immovable(path.into())) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_open_for_a_moment_is_asked_about_again() {
+        static LOOKS: AtomicUsize = AtomicUsize::new(0);
+        let folder = tempfile::tempdir().unwrap();
+        let mut disk = Disk::new(folder.path()).unwrap();
+        disk.find_users = |paths| {
+            let is_open = LOOKS.fetch_add(1, Ordering::SeqCst) < 2;
+            Ok(paths
+                .iter()
+                .filter(|_| is_open)
+                .map(|it| (it.clone(), "a scanner".into()))
+                .collect())
+        };
+        for (patience_s, is_refused) in [(0, true), (10, false)] {
+            LOOKS.store(0, Ordering::SeqCst);
+            disk.scanners_look = Duration::from_secs(patience_s);
+            let checked = check_paths_unused(&disk, &Pace::unwatched(), ["game.exe"].into_iter());
+            assert_eq!(matches!(checked, Err(Error::FileInUse { .. })), is_refused);
+        }
+    }
 }

@@ -27,7 +27,7 @@ pub(crate) struct Profile {
     pub(super) arrivals: Vec<Arrival>,
     /// The channels that the install followed before games had ledgers.
     pub(super) serials: Vec<SeenSerial>,
-    /// Decides the install's place in a rollout. It is drawn when the profile is first written, unless an account is named.
+    /// The seed of a named cohort, which decides the install's place in a rollout. Without one, it has a lot of its own.
     pub(super) cohort_seed: Option<[u8; 16]>,
     pub(super) choice: Choice,
     pub(super) fetched: Reserved,

@@ -51,9 +51,8 @@ impl Profile {
     }
 
     /// Once this returns, both copies are sound and synced, and no note of an earlier format is left.
-    pub(super) fn replace(mut self, before: &Self, disk: &Disk) -> Result<(), Error> {
+    pub(super) fn replace(self, before: &Self, disk: &Disk) -> Result<(), Error> {
         check_readable(disk.root())?;
-        self.cohort_seed.get_or_insert_with(rand::random);
         let has_shrunk = note_len(&self) < note_len(before);
         let note = (FORMAT, self);
         match disk.keep_twice(COPIES, &note) {

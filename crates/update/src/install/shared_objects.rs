@@ -54,6 +54,10 @@ pub(crate) fn trim(disk: &Disk, ready: Option<PatchId>, bytes_max: u64) -> Resul
     }
 }
 
+pub(crate) fn is_any_here(disk: &Disk) -> Result<bool, Error> {
+    Ok(!files_held(disk)?.is_empty())
+}
+
 /// Whether there are objects, and no download is unfinished. A peer with another selection would forget its blocks.
 pub(crate) fn are_ready_to_serve(disk: &Disk) -> Result<bool, Error> {
     let found = files_held(disk)?;

@@ -78,3 +78,8 @@ pub(crate) const SIGHT: Sight = if cfg!(target_os = "linux") {
 } else {
     Sight::Some
 };
+
+/// For so long a file that must change may be open, before that counts as the game's doing. Scanners and indexers on
+/// Windows look at what an update has just read.
+pub(crate) const SCANNERS_LOOK: std::time::Duration =
+    std::time::Duration::from_secs(if cfg!(windows) { 10 } else { 0 });

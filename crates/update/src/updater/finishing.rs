@@ -10,7 +10,7 @@ use super::Options;
 use super::one_release::update;
 use super::serving::Served;
 use crate::install::{Pace, finish_mixed, kept_manifest};
-use crate::locking::{lock, remember_pin};
+use crate::locking::{InstallLock, remember_pin};
 use crate::origins::ensure_unexpired;
 use crate::session::Session;
 use crate::{Condition, Error, Installed, Report, installed};
@@ -26,7 +26,7 @@ pub(super) fn update_or_finish(
 ) -> Result<Served, Error> {
     // Read first, since the record drops it once the game is whole.
     let kept = options.peer.location.as_ref().map(|it| kept_manifest(&options.install, it));
-    let mut updated = remember_pin(&options.install, options.peer.publisher)
+    let mut updated = remember_pin(&session.lock, options.peer.publisher)
         .and_then(|()| ensure_unexpired(&options.peer, &pace.controls))
         .and_then(|()| update(options, pace, session));
     if let Err(error) = &updated
@@ -53,7 +53,7 @@ pub(super) fn update_or_finish(
     }
     match updated {
         Err(error) if !options.fetch_only && !error.is_interruption() => {
-            Err(finish_despite(error, &options.install, options.disk_max, pace))
+            Err(finish_despite(error, &session.lock, options.disk_max, pace))
         }
         updated => updated,
     }
@@ -78,24 +78,28 @@ pub fn finish_after<E: From<Error>>(
             sender.send(report).ok();
         }
     };
-    let error =
-        finish_despite(error, install, disk_max, &Pace::new(controls.clone(), Arc::new(keep)));
+    let error = finish_despite(
+        error,
+        &InstallLock::new(install),
+        disk_max,
+        &Pace::new(controls.clone(), Arc::new(keep)),
+    );
     reports.try_iter().for_each(tell);
     error
 }
 
 pub(super) fn finish_despite<E: From<Error>>(
     error: E,
-    install: &Path,
+    lock: &InstallLock,
     disk_max: Option<u64>,
     pace: &Pace,
 ) -> E {
     let is_half_updated = |it: Installed| it.condition == Condition::HalfUpdated;
-    if !installed(install).ok().flatten().is_some_and(is_half_updated) {
+    if !installed(lock.install()).ok().flatten().is_some_and(is_half_updated) {
         return error;
     }
-    lock(install)
-        .and_then(|(_lock, disk)| finish_mixed(&disk, pace, None, disk_max.unwrap_or(u64::MAX)))
+    lock.disk()
+        .and_then(|disk| finish_mixed(&disk, pace, None, disk_max.unwrap_or(u64::MAX)))
         .err()
         .map_or(error, E::from)
 }

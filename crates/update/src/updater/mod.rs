@@ -19,6 +19,7 @@ pub(crate) use self::one_release::{check_meant, tell_of_the_release};
 pub use self::options::Options;
 pub use self::target::Target;
 use crate::install::Pace;
+use crate::locking::InstallLock;
 use crate::session::Session;
 use crate::waits::Stopwatch;
 use crate::{Error, Report};
@@ -130,6 +131,7 @@ pub(crate) fn backlog_max(report: &Report) -> usize {
     match report {
         Report::Saved { .. }
         | Report::Release { .. }
+        | Report::Changing
         | Report::Playable { .. }
         | Report::Sealed { .. }
         | Report::Fetched { .. }
@@ -151,7 +153,12 @@ pub(crate) fn update(
     match target.load(pace, adjust) {
         Ok(options) => obey(&options, &pace.controls).and_then(|()| run(options, pace)),
         Err(error) if target.fetch_only || pace.controls.is_stopped() => Err(error),
-        Err(error) => Err(finishing::finish_despite(error, &target.install, target.disk_max, pace)),
+        Err(error) => Err(finishing::finish_despite(
+            error,
+            &InstallLock::new(&target.install),
+            target.disk_max,
+            pace,
+        )),
     }
 }
 
@@ -168,18 +175,21 @@ fn obey(options: &Options, controls: &Controls) -> Result<(), Error> {
 
 fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
     options.peer.check()?;
-    let stopwatch = Arc::new(Stopwatch::start(&options.peer, options.began_at));
+    let seed = options.seed()?.unwrap_or_else(rand::random);
+    let stopwatch = Arc::new(Stopwatch::new(options.began_at));
     let (watching, tell) = (stopwatch.clone(), pace.tell.clone());
     let tell = move |report| {
         watching.observe(&report);
         tell(report);
     };
     let pace = &Pace::new(pace.controls.clone(), Arc::new(tell));
-    let ended = releases::choose_first(&mut options, pace).and_then(|()| {
-        let session = Session::new(options.linger, pace);
+    let mut session = Session::new(&options.install, Some(seed), options.linger, pace);
+    session.stopwatch = Some(stopwatch.clone());
+    let ended = releases::choose_first(&mut options, pace, &session).and_then(|()| {
         let served = releases::converge(&mut options, pace, &session)?;
         lingering::follow(served, options, pace, &session)
     });
+    drop(session);
     stopwatch.finish();
     ended
 }

@@ -7,10 +7,10 @@ use patchswarm_runtime::{self as runtime, Manifest};
 use super::Options;
 use super::serving::{self, Served};
 use crate::install::{
-    Choice, Disk, Download, Pace, Profile, Supply, Wishes, cohort_of, finish_mixed, keep_seed,
-    remember,
+    Choice, Disk, Download, Pace, Profile, Supply, Wishes, finish_mixed, holding_of,
+    keep_named_seed, keep_own_seed, remember,
 };
-use crate::locking::{ensure_nothing_kept, kept_within, lock};
+use crate::locking::{ensure_nothing_kept, kept_within};
 use crate::preload::preload;
 use crate::session::Session;
 use crate::swarm::Swarm;
@@ -30,15 +30,15 @@ pub(crate) fn check_meant(options: &Options) -> Result<(), Error> {
 pub(super) fn update(options: &Options, pace: &Pace, session: &Session) -> Result<Served, Error> {
     let Options { install, linger, peer, .. } = options;
     check_meant(options)?;
-    let (_lock, disk) = lock(install)?;
+    let disk = session.lock.disk()?;
     disk.make_room_for_readers();
     let manifest = Profile::read(&disk)?.vet(Some(&disk), options.request())?;
-    remember(&disk, &manifest)?;
-    let is_drawn =
-        options.cohort.is_some() || manifest.channel_state().is_some_and(|it| it.next.is_some());
-    if let Some(seed) = manifest.cohort().and_then(|it| it.seed).filter(|_| is_drawn) {
-        keep_seed(&disk, seed)?;
-    }
+    let remember = |heard: &_| {
+        session.channel.hear(heard);
+        remember(&disk, heard)
+    };
+    remember(&manifest)?;
+    keep_the_lot(&disk, &manifest, options)?;
     // A half updated game's kept manifest may be behind its channel, and is finished all the same.
     if origins::is_superseded(&manifest) && !is_half_updated_to(install, manifest.id()) {
         return Err(Error::Superseded(manifest.into()));
@@ -53,7 +53,7 @@ pub(super) fn update(options: &Options, pace: &Pace, session: &Session) -> Resul
         release = Choice::read(&disk)?.open(&manifest)?;
     }
     let was_installed = tell_of_the_release(&release, options, pace);
-    let remember = |heard: &_| remember(&disk, heard);
+    session.stopwatch.iter().for_each(|it| it.begin(&peer, was_installed));
     let mut swarm = Swarm::new(peer, Download::folder(&disk), session, pace.clone());
     (swarm.lingers, swarm.ask_for, swarm.remember) =
         (!linger.is_zero(), options.ask_for, &remember);
@@ -75,9 +75,7 @@ pub(super) fn update(options: &Options, pace: &Pace, session: &Session) -> Resul
     } else if has_changed {
         pace.passed.set((release.index().version.clone(), swarm.withdrawal().ok().flatten())).ok();
     }
-    let may_switch = |error: &Error| {
-        matches!(error, Error::Superseded(_)) || error.code() == runtime::Code::Withdrawn
-    };
+    session.channel.note_the_swarm_is_heard(swarm.hears_the_origins_until());
     let goes_on = matches!(served, Ok(Some(_)));
     let ended = match goes_on
         || session.is_in_the_background()
@@ -93,7 +91,8 @@ pub(super) fn update(options: &Options, pace: &Pace, session: &Session) -> Resul
     if is_open && updated.as_ref().is_err_and(Error::is_for_the_studio) {
         runtime::settle_identity(state).ok();
     }
-    tidy_up(&disk, release.manifest(), options, &updated, pace)?;
+    let is_cancelled = pace.controls.is_cancelled() && !session.is_lingering();
+    tidy_up(&disk, release.manifest(), options, &updated, is_cancelled)?;
     updated?;
     Ok(match served.and(ended) {
         // The peer was there only to ask, and this came too late to keep the release out.
@@ -104,6 +103,22 @@ pub(super) fn update(options: &Options, pace: &Pace, session: &Session) -> Resul
         }
         ended => ended.map(|()| None),
     })
+}
+
+fn may_switch(error: &Error) -> bool {
+    matches!(error, Error::Superseded(_)) || error.code() == runtime::Code::Withdrawn
+}
+
+/// A lot that is lost costs nothing until there is a rollout, and must not fail a game on a full disk.
+fn keep_the_lot(disk: &Disk, manifest: &Manifest, options: &Options) -> Result<(), Error> {
+    let is_drawn = manifest.channel_state().is_some_and(|it| it.next.is_some());
+    match manifest.cohort().and_then(|it| it.seed) {
+        Some(seed) if options.cohort.is_some() => keep_named_seed(disk, seed),
+        Some(seed) => {
+            keep_own_seed(disk, seed).or_else(|error| if is_drawn { Err(error) } else { Ok(()) })
+        }
+        None => Ok(()),
+    }
 }
 
 fn is_half_updated_to(install: &Path, release: patchswarm_trust::PatchId) -> bool {
@@ -117,7 +132,7 @@ fn tidy_up(
     manifest: &Manifest,
     options: &Options,
     updated: &Result<(), Error>,
-    pace: &Pace,
+    is_cancelled: bool,
 ) -> Result<(), Error> {
     // A game with no origins has no swarm to share with.
     let clear_away = || match options.keeps_download && !manifest.terms().origins.is_empty() {
@@ -127,7 +142,7 @@ fn tidy_up(
     if !options.fetch_only && matches!(updated, Ok(()) | Err(Error::BehindLink { .. })) {
         // The game is ready all the same, and the next run tries again.
         clear_away().inspect_err(|error| tracing::warn!("{error}")).ok();
-    } else if pace.controls.is_cancelled() && updated.is_err() {
+    } else if is_cancelled && updated.is_err() {
         // An earlier fetch that has ended is not this one's to delete.
         let is_spared = options.fetch_only && crate::install::is_fetched(disk, manifest)?;
         let own = Some(manifest).filter(|_| !is_spared);
@@ -147,7 +162,7 @@ fn tidy_up(
 /// Returns whether the install has it on record.
 pub(crate) fn tell_of_the_release(release: &Release, options: &Options, pace: &Pace) -> bool {
     let id = release.manifest().id();
-    let is_installed = cohort_of(&options.install).is_ok_and(|it| it.holds == Some(id));
+    let is_installed = holding_of(&options.install).is_ok_and(|it| it == Some(id));
     (pace.tell)(Report::Release {
         release: id,
         version: release.index().version.clone(),

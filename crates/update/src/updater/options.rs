@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{self as runtime, Manifest, Part};
+use patchswarm_trust::{Cohort, Followed};
 
-use crate::Parts;
-use crate::install::{Request, WebPlace, Wishes};
+use crate::install::{Request, WebPlace, Wishes, cohort_of};
+use crate::{Error, Parts};
 
 /// How to run an [`Updater`].
 #[derive(Clone, Debug)]
@@ -99,6 +100,16 @@ impl Options {
     /// Where an install's peer keeps its identity and its proofs, unless it is told otherwise.
     pub fn default_state(install: &Path) -> PathBuf {
         crate::locking::default_state(install)
+    }
+
+    /// The seed of the named cohort, or else the lot that the install has, if any.
+    pub(crate) fn seed(&self) -> Result<Option<[u8; 16]>, Error> {
+        match (&self.cohort, self.peer.manifest.followed()) {
+            (Some(account), _) => Ok(Some(Cohort::seed_of(account))),
+            (None, Some(Followed { cohort: Some(cohort), .. })) => Ok(cohort.seed),
+            (None, Some(_)) => Ok(cohort_of(&self.install)?.seed),
+            (None, None) => Ok(None),
+        }
     }
 
     pub(crate) fn request(&self) -> Request<'_> {

@@ -1,29 +1,28 @@
-//! The loop over releases: an update follows its channel until the game is ready.
+//! The loop over releases: an update follows its [channel](crate::channel) until the game is ready.
 
 use std::path::Path;
 
-use patchswarm_runtime::{self as runtime, Controls, Manifest};
-use patchswarm_trust::Cohort;
+use patchswarm_runtime::{self as runtime, Code, Manifest};
 
 use super::Options;
 use super::finishing::{finish_despite, update_or_finish};
 use super::serving::Served;
 use crate::heartbeat::Heartbeat;
-use crate::install::{Pace, memory_of};
-use crate::locking::{cancel_run, has_own_folder, lock};
+use crate::install::Pace;
+use crate::locking::cancel_under;
 use crate::session::Session;
-use crate::{Error, installed, origins, switching};
+use crate::{Error, installed, switching};
 
 /// Leaves the `options` with the release that the channel gives this install.
-pub(super) fn choose_first(options: &mut Options, pace: &Pace) -> Result<(), Error> {
-    // A failure here is met again, by the update that finishes a half updated game in spite of it.
-    if let Ok(manifest) = origins::past_a_fork(&options.peer, &pace.controls) {
-        options.peer.manifest = manifest;
-    }
-    match draw_a_lot(options, &pace.controls) {
+pub(super) fn choose_first(
+    options: &mut Options,
+    pace: &Pace,
+    session: &Session,
+) -> Result<(), Error> {
+    match session.channel.first(&options.peer, &pace.controls) {
         Ok(manifest) => options.peer.manifest = manifest,
         Err(error) if options.fetch_only || error.is_interruption() => return Err(error),
-        Err(error) => return Err(finish_despite(error, &options.install, options.disk_max, pace)),
+        Err(error) => return Err(finish_despite(error, &session.lock, options.disk_max, pace)),
     }
     Ok(())
 }
@@ -38,7 +37,7 @@ pub(super) fn converge(
     let mut passed = None;
     follow_the_channel(options, pace, session, &mut passed).map_err(|error| {
         // That code says that the game is unchanged.
-        match passed.filter(|_| error.code() == runtime::Code::Unconfirmed) {
+        match passed.filter(|_| error.code() == Code::Unconfirmed) {
             Some((_, Some(reason))) => runtime::Error::Withdrawn(reason).into(),
             Some((version, None)) => Error::SuccessorUnconfirmed(version),
             None => error,
@@ -59,87 +58,102 @@ fn follow_the_channel(
         // What was heard of one release does not hold for the next.
         let (_heartbeat, pace) =
             &Heartbeat::start(&Pace::new(pace.controls.clone(), pace.tell.clone()))?;
-        let (error, manifest) = match update_or_finish(options, pace, session) {
+        options.peer.manifest = session.channel.current(&options.peer.manifest);
+        let error = match update_or_finish(options, pace, session) {
             Ok(served) => return Ok(served),
-            Err(error) => {
-                (overtaken(&error, options, pace).unwrap_or(error), &options.peer.manifest)
-            }
+            Err(error) => error,
         };
         *passed = pace.passed.get().cloned().or(passed.take());
-        // No second update may begin while this one waits for the next release.
-        let may_go_on =
-            matches!(error, Error::Superseded(_)) || error.code() == runtime::Code::Withdrawn;
-        let held = (may_go_on && has_own_folder(&options.install)).then(|| lock(&options.install));
-        let playable = pace.playable.get();
-        let next = match (&error, manifest.followed()) {
-            // The launcher may have started the game, whose files the next release would change.
-            (Error::Superseded(_), _) if playable.is_some() => {
-                return Err(match pace.withdrawn.get() {
-                    Some(reason) => runtime::Error::Withdrawn(reason.clone()).into(),
-                    None => Error::SupersededInPlay(playable.cloned().unwrap_or_default()),
-                });
-            }
-            (Error::Superseded(heard), Some(_)) => {
-                switching::await_release(heard, options.ask_for, pace)
-            }
-            // Only an origin's ledger can show a first install that a name with no suffix is a channel's.
-            (Error::Superseded(_), None) => {
-                let name = options.peer.location.as_deref().map(runtime::file_name_of);
-                return Err(runtime::Error::NotAChannel(name.unwrap_or_default().into()).into());
-            }
-            (Error::Runtime(runtime::Error::NoTicket(_) | runtime::Error::BadTicket { .. }), _)
+        let is_between = error.code() != Code::Stopped;
+        let next = match error {
+            Error::Runtime(runtime::Error::NoTicket(_) | runtime::Error::BadTicket { .. })
                 if has_skipped_a_ticket =>
             {
-                Ok(manifest.clone())
+                Ok(session.channel.current(&options.peer.manifest))
             }
-            _ if error.code() == runtime::Code::Withdrawn && playable.is_none() => {
-                let memory = memory_of(&options.install).ok().flatten();
-                let heard = memory.map_or_else(|| manifest.clone(), |it| manifest.with_memory(&it));
-                switching::successor(&heard, pace).ok_or(error)
-            }
-            _ => {
-                if error.is_for_the_studio() {
-                    runtime::report_failure(&options.peer, error.code());
-                }
-                return Err(error);
-            }
+            error => next_after(error, options, pace, session),
         };
-        has_skipped_a_ticket = next
-            .as_ref()
-            .is_ok_and(|it| it.id() != manifest.id() && holds(&options.install, it.id()));
-        let peer_for = |manifest| match has_skipped_a_ticket {
-            true => Ok(runtime::Options { manifest, ..options.peer.clone() }),
-            false => switching::options_for(manifest, &options.peer, options.ask_for, pace),
-        };
-        let peer = next.and_then(peer_for);
-        drop(held);
+        has_skipped_a_ticket = next.as_ref().is_ok_and(|it| {
+            it.id() != options.peer.manifest.id() && holds(&options.install, it.id())
+        });
+        let peer = next.map(|manifest| runtime::Options { manifest, ..options.peer.clone() });
+        let peer = peer.and_then(|peer| match has_skipped_a_ticket {
+            true => Ok(peer),
+            false => switching::options_for(&session.channel, peer, options.ask_for, pace),
+        });
         match peer {
-            Err(Error::Stopped) if pace.controls.is_cancelled() => {
-                return cancel_run(&options.install, options.fetch_only).and(Err(Error::Stopped));
+            // A wait between two releases has been cancelled. An update that lingers tidies up itself.
+            Err(Error::Stopped)
+                if is_between && pace.controls.is_cancelled() && !session.is_lingering() =>
+            {
+                return cancel_under(&session.lock, options.fetch_only).and(Err(Error::Stopped));
             }
             peer => options.peer = peer?,
         }
     }
 }
 
-/// The release for the named cohort, or for a new seed if the install has none. Otherwise the loader has chosen it.
-fn draw_a_lot(options: &Options, controls: &Controls) -> Result<Manifest, Error> {
-    let manifest = &options.peer.manifest;
-    let Some(Cohort { seed: kept, .. }) = manifest.cohort() else { return Ok(manifest.clone()) };
-    let named = options.cohort.as_deref().map(Cohort::seed_of);
-    let seed = named.or(kept).unwrap_or_else(rand::random);
-    if kept == Some(seed) {
-        return Ok(manifest.clone());
+/// The manifest with which to go on after this `error`, or else the error with which to end.
+fn next_after(
+    error: Error,
+    options: &Options,
+    pace: &Pace,
+    session: &Session,
+) -> Result<Manifest, Error> {
+    let (channel, peer) = (&session.channel, &options.peer);
+    // The launcher may have started the game, whose files the next release would change.
+    let playable = pace.playable.get().filter(|_| !options.keep_current);
+    match (&error, playable, peer.manifest.followed()) {
+        (Error::Superseded(_), Some(version), _) => Err(match pace.withdrawn.get() {
+            Some(reason) => runtime::Error::Withdrawn(reason.clone()).into(),
+            None => Error::SupersededInPlay(version.clone()),
+        }),
+        // Only an origin's ledger can show a first install that a name with no suffix is a channel's.
+        (Error::Superseded(_), None, None) => {
+            let name = peer.location.as_deref().map(runtime::file_name_of);
+            Err(runtime::Error::NotAChannel(name.unwrap_or_default().into()).into())
+        }
+        (Error::Superseded(heard), None, Some(_)) => {
+            channel.hear(heard);
+            switching::await_release(channel, peer, options.ask_for, pace)
+        }
+        (_, None, Some(_))
+            if error.may_come_of_a_stale_ledger()
+                && is_worth_another_try(&error, peer, pace, session)? =>
+        {
+            switching::await_release(channel, peer, options.ask_for, pace)
+        }
+        _ => {
+            if error.is_for_the_studio() {
+                runtime::report_failure(peer, error.code());
+            }
+            Err(error)
+        }
     }
-    switching::for_seed(manifest, seed, controls)
 }
 
-/// [`Error::Superseded`], if an origin has a later ledger, so that this `error` may come only of a stale copy of the channel.
-fn overtaken(error: &Error, options: &Options, pace: &Pace) -> Option<Error> {
-    let asked = &options.peer.manifest;
-    asked.followed().filter(|_| error.may_come_of_a_stale_ledger())?;
-    let heard = origins::ask(&options.peer, &pace.controls).ok()?.manifest;
-    (heard.ledger() != asked.ledger()).then(|| Error::Superseded(heard.into()))
+/// Whether the channel gives another release, or has a later state that may lift this `error`.
+fn is_worth_another_try(
+    error: &Error,
+    peer: &runtime::Options,
+    pace: &Pace,
+    session: &Session,
+) -> Result<bool, Error> {
+    let channel = &session.channel;
+    if error.may_spare_another_manifest() {
+        channel.give_up_a_way_back(&channel.current(&peer.manifest));
+    }
+    let has_news = || match session.is_in_the_background() {
+        true => channel.ask_when_due(peer, &pace.controls),
+        false => channel.ask(peer, &pace.controls),
+    };
+    let Error::Runtime(runtime::Error::Withdrawn(reason)) = error else {
+        return Ok(channel.has_gone_on(&peer.manifest) || has_news());
+    };
+    switching::await_a_reissue(channel, peer, reason, pace)?;
+    // Nothing undoes a withdrawal, so only another release will do.
+    while !channel.has_gone_on(&peer.manifest) && has_news() {}
+    Ok(channel.has_gone_on(&peer.manifest))
 }
 
 fn holds(install: &Path, release: patchswarm_trust::PatchId) -> bool {

@@ -20,6 +20,7 @@ pub(super) type Served = Result<Option<Box<Manifest>>, Error>;
 pub(super) fn serve(disk: &Disk, swarm: &mut Swarm, options: &Options, pace: &Pace) -> Served {
     let session = swarm.session;
     swarm.note_ready();
+    pace.controls.end_the_deadline();
     if options.linger.is_zero() {
         return swarm.testify().map(|()| None);
     }
@@ -51,7 +52,8 @@ fn serve_once(
     if !swarm.is_running() {
         let heard = swarm.heard();
         // Only a peer hears of the next release.
-        let listens = options.keep_current && heard.followed().is_some();
+        let follows = options.keep_current || swarm.session.is_in_the_background();
+        let listens = follows && heard.followed().is_some();
         let leftover = Download::leftover(disk, &heard)?;
         let Some(download) = leftover.or_else(|| listens.then(|| Download::empty(&heard))) else {
             (pace.tell)(Report::NothingToShare);
@@ -59,7 +61,9 @@ fn serve_once(
         };
         swarm.serve(&download)?;
     }
+    let mut rounds = swarm.rounds().unhurried();
     loop {
+        swarm.listen(&mut rounds);
         // Asked before a stop is, so that the objects stay for a launcher that restarts the update at the news.
         let is_superseded = matches!(swarm.ensure_live(), Err(Error::Superseded(_)));
         let heard = (is_superseded || pace.controls.is_told_to_install()).then(|| swarm.heard());

@@ -1,15 +1,20 @@
 //! An update before it has a manifest.
 
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{Controls, Manifest, Trust};
 
 use super::Options;
+use super::finishing::finish_despite;
 use crate::install::Pace;
 use crate::location::{load_manifest_for_status, load_manifest_unless_stopped};
-use crate::locking::cancel_run;
+use crate::locking::{InstallLock, cancel_run};
+use crate::switching::watched;
 use crate::{Error, Release, Report};
+
+/// A half updated game waits this long for its channel, and is then finished from the disk meanwhile.
+const HALF_UPDATED_WAIT: Duration = Duration::from_secs(5);
 
 /// Which game to bring to which release. These are the options that count even if the manifest cannot be had.
 #[derive(Clone, Debug)]
@@ -45,8 +50,16 @@ impl Target {
     ) -> Result<Options, Error> {
         let (Self { location, trust, install, .. }, began_at) = (self, Instant::now());
         let tell = |report| (pace.tell)(Report::Peer(Box::new(report)));
-        let loaded =
-            load_manifest_unless_stopped(location, *trust, install, &pace.controls, &tell)?;
+        let mut may_finish = !self.fetch_only;
+        let finish_meanwhile = |waited| {
+            if waited > HALF_UPDATED_WAIT && std::mem::take(&mut may_finish) {
+                // Whatever stops this is met again, and told then.
+                finish_despite(Error::Stopped, &InstallLock::new(install), self.disk_max, pace);
+            }
+        };
+        let load =
+            || load_manifest_unless_stopped(location, *trust, install, &pace.controls, &tell);
+        let loaded = watched(load, finish_meanwhile)?;
         Ok(Options { began_at, ..self.options(loaded.into(), adjust)? })
     }
 

@@ -301,3 +301,16 @@ fn a_rollback_behind_a_stale_cdn_is_followed_by_way_of_an_origin_or_the_store() 
         studio.assert_installed("1.0");
     }
 }
+
+#[test]
+fn a_refusal_that_comes_late_ends_a_download_from_the_cdn() {
+    let studio = with_a_login(ALLOWED, 16);
+    studio.game.launch.write("token", token("another game"));
+    let (url, pin) = (&studio.game.url, &studio.game.pin);
+    let mut update = studio.game.launch.start(&format!(
+        "update {url}/live.channel --install game --publisher {pin} --login-file token --down-mbit 1"
+    ));
+    update.expect("no_ticket");
+    let _service = service(&studio);
+    update.expect_failure(4, "refuses");
+}

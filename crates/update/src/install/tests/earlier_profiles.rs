@@ -102,13 +102,10 @@ fn a_migration_that_is_killed_at_any_change_loses_nothing_and_the_next_leaves_no
             }));
             let has_ended = before.clone().replace(&before, &disk).is_ok();
             let found = profile_of(&install);
-            assert!(
-                Profile { cohort_seed: None, ..found.clone() } == before,
-                "{name} at {changes}"
-            );
+            assert!(found == before, "{name} at {changes}");
 
             found.clone().replace(&found, &Disk::new(&install).unwrap()).unwrap();
-            assert!(profile_of(&install).cohort_seed.is_some());
+            assert!(profile_of(&install) == before);
             let earlier = ["pin", "channels", "came-out", "choice", "fetched", "preload"];
             let notes = read_tree(&install.join(".patchswarm")).into_keys();
             let mut stems = notes.map(|note| note.trim_end_matches(".copy").to_owned());
