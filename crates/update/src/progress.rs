@@ -41,7 +41,8 @@ pub struct State {
     pub version: Option<String>,
     /// Whether the game on the disk may be started now.
     pub playable: bool,
-    /// Whether the channel is known to give another release than the installed one, or that is withdrawn.
+    /// Whether the channel is known to give another release than the installed one, that is withdrawn, or
+    /// some of its chosen parts are still to come.
     pub outdated: bool,
     /// Why the update waits, has failed or uses the CDN, or why nothing is shared.
     pub message: Option<String>,
@@ -186,6 +187,7 @@ impl Gauge {
             &Report::Phase { phase, done_bytes: done, total_bytes: total } => {
                 self.observe_phase(phase, Meter { done, total }, now);
             }
+            Report::Changing => self.shown.playable = false,
             Report::Playable { .. } => (self.shown.playable, self.shown.outdated) = (true, false),
             Report::Sealed { version } => self.wait(format!(
                 "version {version} is downloaded, and will be installed once it is unlocked"
@@ -242,10 +244,6 @@ impl Gauge {
         if phase != Phase::Downloading {
             self.advance(|work| work.download.done = work.download.total);
             self.shown.bytes_per_s = 0;
-        }
-        // Later parts are added to a game that stays playable.
-        if matches!(phase, Phase::Rewriting | Phase::Committing) && self.shown.outdated {
-            self.shown.playable = false;
         }
     }
 

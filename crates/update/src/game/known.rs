@@ -4,17 +4,21 @@ use patchswarm_trust::PatchId;
 
 use crate::{Activity, Condition, Installed, State};
 
-/// The game on the disk.
-#[derive(Clone, Debug, PartialEq)]
+/// The game's folder.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct OnDisk {
-    pub(super) installed: Installed,
+    pub(super) installed: Option<Installed>,
     pub(super) bytes: u64,
+    /// The publisher's reason, if the install has heard that its release is withdrawn.
+    pub(super) withdrawal: Option<String>,
+    /// Whether it has files and no record, as a game has that another installer has put there.
+    pub(super) has_unrecorded_files: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Known {
     /// `None` until the disk has been read.
-    on_disk: Option<Option<OnDisk>>,
+    on_disk: Option<OnDisk>,
     /// The release that the channel gives.
     pub(super) latest: Option<PatchId>,
     /// The last release that was heard to be withdrawn, and why.
@@ -23,7 +27,7 @@ pub(super) struct Known {
 
 impl Known {
     /// Says whether that is news.
-    pub(super) fn note_disk(&mut self, on_disk: Option<OnDisk>) -> bool {
+    pub(super) fn note_disk(&mut self, on_disk: OnDisk) -> bool {
         self.on_disk.replace(on_disk.clone()) != Some(on_disk)
     }
 
@@ -48,7 +52,7 @@ impl Known {
     }
 
     pub(super) fn game_bytes(&self) -> u64 {
-        self.on_disk.iter().flatten().map(|it| it.bytes).sum()
+        self.on_disk.iter().map(|it| it.bytes).sum()
     }
 
     pub(super) fn is_playable(&self) -> bool {
@@ -59,6 +63,7 @@ impl Known {
     /// A game with changed files may have a mod.
     pub(super) fn can_be_running(&self) -> bool {
         self.installed().is_some_and(|it| it.condition != Condition::HalfUpdated)
+            || self.on_disk.as_ref().is_some_and(|it| it.has_unrecorded_files)
     }
 
     /// The state of a game for which nothing runs.
@@ -68,18 +73,22 @@ impl Known {
         let damage = self.installed().and_then(|it| match it.condition {
             Condition::Changed => Some("the game's files have changed; an update restores them"),
             Condition::HalfUpdated => Some("an update was cut short; the next one finishes it"),
-            Condition::Ready | Condition::Playable => None,
+            Condition::Playable => {
+                Some("some of the game's parts are still to come; an update fetches them")
+            }
+            Condition::Ready => None,
         });
+        let lacks_parts = playable && self.ready_release().is_none();
         State {
             state: match (self.has_read_the_disk(), playable) {
                 (false, _) => Activity::Checking,
                 (true, false) => Activity::Idle,
                 (true, true) => Activity::Ready,
             },
-            fraction: f64::from(playable),
+            fraction: f64::from(playable && !lacks_parts),
             version: self.installed().map(|it| it.version.clone()),
             playable,
-            outdated: is_behind || withdrawal.is_some(),
+            outdated: is_behind || lacks_parts || withdrawal.is_some(),
             message: withdrawal
                 .map(|it| format!("this version is withdrawn: {it}"))
                 .or(damage.map(Into::into)),
@@ -88,10 +97,11 @@ impl Known {
     }
 
     fn withdrawal(&self) -> Option<&str> {
-        self.withdrawal.as_ref().filter(|it| Some(it.0) == self.release()).map(|it| &*it.1)
+        let heard = self.withdrawal.as_ref().filter(|it| Some(it.0) == self.release());
+        heard.map(|it| &*it.1).or_else(|| self.on_disk.as_ref()?.withdrawal.as_deref())
     }
 
     fn installed(&self) -> Option<&Installed> {
-        Some(&self.on_disk.as_ref()?.as_ref()?.installed)
+        self.on_disk.as_ref()?.installed.as_ref()
     }
 }

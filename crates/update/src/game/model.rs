@@ -13,7 +13,7 @@ use super::events::{CallId, Event, Events};
 use super::known::{Known, OnDisk};
 use super::sharer::Sharer;
 use crate::sharing::Shared;
-use crate::{Activity, Error, Gauge, Phase, Report, Sharing, State};
+use crate::{Activity, Error, Gauge, Release, Report, Sharing, State};
 
 /// What the worker does. A run is stopped as soon as another task is wanted.
 #[derive(Clone, Debug, PartialEq)]
@@ -53,8 +53,10 @@ struct Update {
     allow_older: bool,
     /// The releases that it has fetched ahead, while the game was running.
     ahead: Vec<Manifest>,
-    /// The last of those is all here.
+    /// The last of those is all here, or no more of it fits.
     is_fetched: bool,
+    /// It does not fit as a whole. An install needs less room, since it deletes the download as it goes.
+    lacks_room: bool,
     /// The present run has begun to change the game, or has called it playable. A fetch cannot take its place.
     is_committed: bool,
 }
@@ -140,7 +142,7 @@ impl Model {
     }
 
     /// Takes the worker's own reading of the disk.
-    pub(super) fn note_disk(&mut self, on_disk: Option<OnDisk>) {
+    pub(super) fn note_disk(&mut self, on_disk: OnDisk) {
         if self.known.note_disk(on_disk) {
             self.sharer.wake();
         }
@@ -155,9 +157,9 @@ impl Model {
     }
 
     /// Takes a reading that began in that `spell`. Another process may have changed the game.
-    pub(super) fn note_disk_in(&mut self, spell: u64, on_disk: Option<OnDisk>) {
+    pub(super) fn note_disk_in(&mut self, spell: u64, on_disk: OnDisk) {
         if self.quiet_spell() == Some(spell) {
-            let release = on_disk.as_ref().map(|it| it.installed.release);
+            let release = on_disk.installed.as_ref().map(|it| it.release);
             if release != self.known.release() {
                 self.known.latest.take_if(|it| Some(*it) != release);
             }
@@ -259,12 +261,23 @@ impl Model {
         }
     }
 
-    /// Takes the end of an update's run. The disk has been read since. Returns what it has fetched ahead in vain.
-    pub(super) fn end_update(&mut self, result: Result<(), Error>) -> Vec<Manifest> {
+    /// The release that the present run has fetched ahead, if the game has that already.
+    pub(super) fn installed_and_fetched(&self) -> Option<Manifest> {
+        let fetched = self.update.as_ref()?.ahead.last()?;
+        (self.known.ready_release() == Some(fetched.id())).then(|| fetched.clone())
+    }
+
+    /// Takes the end of an update's run. The disk has been read since, and `is_current` says that an install would change
+    /// nothing. Returns what it has fetched ahead in vain.
+    pub(super) fn end_update(
+        &mut self,
+        result: Result<(), Error>,
+        is_current: bool,
+    ) -> Vec<Manifest> {
         let Some(run) = self.run.take() else { return Vec::new() };
         self.note_failure(&run, result.as_ref().err());
         self.sharer.wake();
-        let is_current = run.release.is_some() && self.known.ready_release() == run.release;
+        let only_fetches = matches!(run.task, Task::Update { fetch_only: true, .. });
         let is_its_own = !run.is_winding_up && self.cancel.is_none();
         let Some(update) = self.update.as_mut().filter(|_| is_its_own) else { return Vec::new() };
         update.is_committed = false;
@@ -275,13 +288,20 @@ impl Model {
             Err(Error::Runtime(runtime::Error::Service(ServiceError::Down { .. }))) => {}
             // The launcher has named this channel, and nothing is installed without a confirmation.
             Err(Error::OtherChannel { .. }) if !update.allow_older => update.allow_older = true,
-            Ok(()) if !is_current || update.is_full => update.is_fetched = true,
+            Ok(()) if !is_current || update.is_full => {
+                (update.is_fetched, update.lacks_room) = (true, false)
+            }
+            Err(error) if only_fetches && error.code() == runtime::Code::NoSpace => {
+                (update.is_fetched, update.lacks_room) = (true, true);
+            }
             result => {
                 let Update { calls, gauge, mut ahead, .. } = self.update.take().unwrap_or_default();
                 let message = |it: &Error| runtime::without_password(&it.to_string());
                 self.failure =
                     result.as_ref().err().map(|it| (gauge.state(false).fraction, message(it)));
-                ahead.retain(|it| result.is_ok() && Some(it.id()) != run.release);
+                // A pre-load is for a later day.
+                let is_open = |it: &Manifest| Release::new(it.clone()).is_ok();
+                ahead.retain(|it| result.is_ok() && Some(it.id()) != run.release && is_open(it));
                 self.end(calls, result);
                 return ahead;
             }
@@ -339,7 +359,12 @@ impl Model {
         let is_paused = self.settings.is_paused;
         match (&self.update, &self.failure) {
             (Some(update), _) if matches!(self.wanted(), Task::Share { .. }) && !is_paused => {
-                let message = "the update is downloaded, and is installed once the game is closed";
+                let message = match update.lacks_room {
+                    true => {
+                        "the disk has no room to download ahead, so the update goes on once the game is closed"
+                    }
+                    false => "the update is downloaded, and is installed once the game is closed",
+                };
                 let (state, message) = (Activity::Waiting, Some(message.into()));
                 State { state, message, ..update.gauge.state(true) }
             }
@@ -373,10 +398,9 @@ impl Update {
                 self.ahead.retain(|it| it.id() != manifest.id());
                 self.ahead.push(Manifest::clone(manifest));
             }
-            (_, Report::Playable { .. })
-            | (_, Report::Phase { phase: Phase::Rewriting | Phase::Committing, .. }) => {
-                self.is_committed |= is_wanted;
-            }
+            // The run ends before its first change.
+            (_, Report::Changing) if !is_wanted => return false,
+            (_, Report::Playable { .. } | Report::Changing) => self.is_committed |= is_wanted,
             _ => {}
         }
         self.gauge.observe(report, &run.controls);

@@ -3,22 +3,27 @@
 use std::path::PathBuf;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, mpsc};
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use patchswarm_runtime::Controls;
 use patchswarm_runtime::service::Login;
+use patchswarm_runtime::{Controls, files};
 
 use super::events::{CallId, Event};
 use super::known::OnDisk;
 use super::model::{Model, Task};
 use super::options::{GameOptions, Tokens};
 use crate::format::OWN_FOLDER;
-use crate::install::{Pace, recorded};
+use crate::install::{Pace, recorded, withdrawal_in};
 use crate::sharing::{self, Shared};
-use crate::{Error, Options, Target, locking, updater};
+use crate::{Error, Options, Target, locking, status, updater};
 
 /// How soon a game notices that another process has changed it.
 const WATCH_EVERY: Duration = Duration::from_secs(2);
+
+/// A change to the game's own files shows only in a look at each. Those looks are at least so far apart, and take at
+/// most one part in so many of the time. There are none while the game is played.
+const LOOK_EVERY: Duration = Duration::from_secs(10);
+const LOOKING_PARTS: u32 = 200;
 
 /// What a game's handle and its threads have in common.
 pub(super) struct Core {
@@ -89,16 +94,19 @@ impl Core {
         match task {
             Task::Update { url, is_full, fetch_only, allow_older } => {
                 let target = Target { location: url, fetch_only, ..self.target() };
+                let mut used = None;
                 let result = updater::update(&target, &pace, |options| {
                     (options.quick, options.allow_older) = (!is_full, allow_older);
-                    self.adjust(options)
+                    self.adjust(options).inspect(|()| used = Some(options.clone()))
                 });
                 self.read_the_disk();
+                let is_current =
+                    result.is_ok() && used.is_some_and(|it| self.is_current(it, &pace));
                 // The launcher may be closing, and the disk must not wait for its next start.
                 self.trim()
                     .inspect_err(|error| tracing::warn!(%error, "the download is kept"))
                     .ok();
-                let in_vain = self.change(|model| model.end_update(result));
+                let in_vain = self.change(|model| model.end_update(result, is_current));
                 locking::cancel_fetches(&self.options.path, &in_vain)
                     .inspect_err(|error| tracing::warn!(%error, "a download is kept"))
                     .ok();
@@ -117,6 +125,15 @@ impl Core {
             Task::Close => return false,
         }
         true
+    }
+
+    /// Whether a run with these `options` has left nothing to install. The game may have the release, but other parts.
+    fn is_current(&self, mut options: Options, pace: &Pace) -> bool {
+        let Some(manifest) = self.model().installed_and_fetched() else {
+            return !options.fetch_only;
+        };
+        options.peer.manifest = manifest;
+        status::weigh(&options, &pace.controls).is_ok_and(|it| it.up_to_date)
     }
 
     fn await_a_task(&self) -> (Task, Controls) {
@@ -149,6 +166,7 @@ impl Core {
 
     /// Answers the launcher's checks. Between them it notices what other processes do to the game.
     fn watch(self: &Arc<Self>, mut seen: Option<SystemTime>) {
+        let mut look_at = Instant::now() + LOOK_EVERY;
         loop {
             let mut model =
                 self.wait_while(WATCH_EVERY, |it| it.checks.is_empty() && !it.is_closing);
@@ -156,13 +174,14 @@ impl Core {
                 return;
             }
             let (calls, url) = (std::mem::take(&mut model.checks), model.settings.url.clone());
-            let spell = model.quiet_spell();
+            let (spell, now) = (model.quiet_spell(), Instant::now());
+            let is_due = !calls.is_empty() || (look_at <= now && !model.settings.is_playing);
             drop(model);
             let changed_at = self.notes_changed_at();
-            if let Some(spell) = spell.filter(|_| !calls.is_empty() || changed_at != seen) {
+            if let Some(spell) = spell.filter(|_| is_due || changed_at != seen) {
                 let on_disk = self.on_disk();
                 self.change(|model| model.note_disk_in(spell, on_disk));
-                seen = changed_at;
+                (seen, look_at) = (changed_at, now + LOOK_EVERY.max(LOOKING_PARTS * now.elapsed()));
             }
             if !calls.is_empty() {
                 self.check(calls, url);
@@ -201,9 +220,21 @@ impl Core {
     }
 
     /// A record that cannot be read counts as no game. An update then says what is wrong with it.
-    fn on_disk(&self) -> Option<OnDisk> {
-        let found = recorded(&self.options.path).ok().flatten();
-        found.map(|(installed, build)| OnDisk { installed, bytes: build.size() })
+    fn on_disk(&self) -> OnDisk {
+        let path = &self.options.path;
+        let Some((installed, build)) = recorded(path).ok().flatten() else {
+            let is_the_games = |it: &PathBuf| !it.ends_with(OWN_FOLDER);
+            let has_unrecorded_files =
+                files::children(path).is_ok_and(|it| it.iter().any(is_the_games));
+            return OnDisk { has_unrecorded_files, ..OnDisk::default() };
+        };
+        let withdrawal = withdrawal_in(path, installed.release).ok().flatten();
+        OnDisk {
+            installed: Some(installed),
+            bytes: build.size(),
+            withdrawal,
+            has_unrecorded_files: false,
+        }
     }
 
     fn target(&self) -> Target {

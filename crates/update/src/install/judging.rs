@@ -24,6 +24,7 @@ use super::found::{Found, FoundFile};
 use super::modes;
 use super::notes::Note;
 use super::ownership::{Fate, earlier_builds};
+use super::pace::Report;
 use super::permit::{Permit, Seen};
 use super::planner::{Finding, Goal};
 use super::reading::is_present;
@@ -67,6 +68,13 @@ pub(super) fn announce(
     }
     let place = install.wishes.fetched_from.clone().or(commit.to.manifest.take().map(|it| it.0));
     commit.to.manifest = Some((place.unwrap_or(WebPlace::NOWHERE), install.manifest().to_bytes()));
+    if !commit.only_adds() {
+        (install.pace.tell)(Report::Changing);
+        // A launcher that has just started the game has stopped the update.
+        if install.pace.controls.is_stopped() {
+            return Err(Error::Stopped);
+        }
+    }
     if may_empty_the_folder(install.build(), changes, paks, scan) {
         install.disk.keep(EMPTYING, &install.id())?;
     }

@@ -2,6 +2,7 @@
 
 mod closed_swarm;
 mod kills;
+mod playing;
 mod sharing;
 mod updating;
 
