@@ -13,7 +13,7 @@ use crate::origin_keys::{OriginSecret, origin_name};
 use crate::paths::folder_of;
 use crate::subject::{Report, Selection, Subject};
 use crate::telling::{Act, Announcement, ensure_all_answered};
-use crate::{Error, placing, roster};
+use crate::{Error, derived, placing, roster};
 
 /// What [`amend`] changes.
 #[derive(Clone, Debug, Default)]
@@ -32,6 +32,8 @@ pub struct Amendment {
     pub origins_down: bool,
     /// Adds an origin at an address that the ledger has bound to another key.
     pub address_is_free: bool,
+    /// Adds an origin though a release that one of a store's channels names cannot list its key.
+    pub force: bool,
 }
 
 /// A new address for one origin.
@@ -180,10 +182,36 @@ impl Amendment {
         }
         self.change_mirrors(&mut servers, manifest)?;
         set_servers(draft, manifest, servers)?;
+        if !self.add_origins.is_empty() {
+            derived::enter(draft, std::slice::from_ref(manifest));
+            self.ensure_none_is_left_out(draft, manifest, others)?;
+        }
         // A command that is run again changes nothing, and the origin that it added starts only once it succeeds.
         match self.origins_down || roster::terms_of(draft, manifest) == before {
             true => Ok(()),
             false => ensure_all_answered(heard, &before.origins, Error::NotAsked),
+        }
+    }
+
+    /// A release from before ledgers shares its spare keys with no other.
+    fn ensure_none_is_left_out(
+        &self,
+        draft: &Draft,
+        manifest: &Manifest,
+        others: &[Manifest],
+    ) -> Result<(), Error> {
+        let mut added = roster::terms_of(draft, manifest).origins;
+        added.retain(|it| self.add_origins.contains(&it.address));
+        let is_left_out = |other: &&Manifest| {
+            draft.channels().any(|(_, it)| it.share_of(other.id()).is_some())
+                && draft.withdrawal(other.id()).is_none()
+                && added.iter().any(|it| other.origin_index(&it.key).is_none())
+        };
+        match others.iter().find(is_left_out) {
+            Some(other) if draft.keys().store.is_some() && !self.force => {
+                Err(Error::OriginLeftOut(placing::version_of(draft, other.id())))
+            }
+            _ => Ok(()),
         }
     }
 

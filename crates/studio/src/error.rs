@@ -213,6 +213,17 @@ pub enum Error {
     )]
     CopiedChannel(PathBuf),
     #[error(
+        "{0} is not the game's channel of that name, which has another release, and a game has only one of each \
+         name; promote this file's manifest to a channel with a new name and delete this file or, if the players \
+         of both are to get one release, promote that one's manifest here with --same-channel"
+    )]
+    NamesakeChannel(PathBuf),
+    #[error(
+        "the origin could not serve {0}, which was signed with other spare keys; first give that channel a release \
+         of today, or add --force to leave it with the origins that it has"
+    )]
+    OriginLeftOut(String),
+    #[error(
         "{0} is an old copy of its channel, which has gone on to another release; use the latest file or, if \
          that is lost, promote the manifest of the release that is to be live"
     )]
@@ -335,6 +346,8 @@ impl Error {
             | Self::OtherProduct { .. }
             | Self::SecretInLocation
             | Self::CopiedChannel(_)
+            | Self::NamesakeChannel(_)
+            | Self::OriginLeftOut(_)
             | Self::ChannelWentOn(_)
             | Self::DerivedOriginKey(_) => Code::Usage,
             Self::OutInUse(_) | Self::FolderInUse(_) => Code::InUse,

@@ -20,6 +20,7 @@
 mod amend;
 mod base_note;
 pub mod change;
+mod derived;
 mod error;
 mod folders;
 mod given;

@@ -18,20 +18,30 @@ pub(crate) fn begin(draft: &mut Draft, manifest: &Manifest) {
     }
 }
 
-/// Has the roster follow a release that is going live, unless a later one has been live.
+/// Has the roster follow a release that is going live. If a later one has been live, it only gains origins.
 pub(crate) fn take(draft: &mut Draft, manifest: &Manifest) {
     let own = draft.release(manifest.id()).map_or(0, |it| it.number);
     let is_the_latest = draft.releases().all(|(_, it)| it.number <= own);
     match is_the_latest {
         true => replace(draft, manifest),
-        false => begin(draft, manifest),
+        false => {
+            begin(draft, manifest);
+            add(draft, manifest);
+        }
     }
 }
 
-/// The spare origins' keys of a release from before ledgers, which follow from its `publisher`'s secret.
-pub(crate) fn derived_from(manifest: &Manifest, publisher: PeerId) -> Vec<PeerId> {
-    let is_derived = manifest.terms().game.is_none() && manifest.publisher() == publisher;
-    manifest.origin_keys().skip(manifest.published_origins().len()).filter(|_| is_derived).collect()
+/// Adds the origins of a served release, since each can confirm it. One address runs with one key.
+pub(crate) fn add(draft: &mut Draft, manifest: &Manifest) {
+    if names_a_revoked_key(draft, manifest) || draft.withdrawal(manifest.id()).is_some() {
+        return;
+    }
+    for origin in terms_of(draft, manifest).origins {
+        let is_known = |it: Origin| it.key == origin.key || it.address == origin.address;
+        if !draft.keys().running_origins().any(is_known) {
+            bind(draft, &origin);
+        }
+    }
 }
 
 /// Whether the release names a key that has been revoked.

@@ -65,6 +65,11 @@ pub(crate) struct AmendArgs {
     /// Add an origin though the ledger has another key for its address; the origin with that key must no longer run
     #[arg(long, requires = "add_origin")]
     address_is_free: bool,
+    // Gains a new origin for some channels at once. Off because the others stop when their own origins do. Turn it
+    // on while an imported release must stay live. See journal/bugs/an-added-origin-cannot-serve-an-imported-release.md.
+    /// Add an origin though it cannot serve another channel's release, such as an imported one
+    #[arg(long, requires = "add_origin")]
+    force: bool,
 }
 
 #[derive(Debug, Args)]
@@ -132,6 +137,7 @@ pub(crate) fn amend(args: AmendArgs) -> Result<(), Failure> {
         deadline: args.deadline.map(|it| it.0),
         origins_down: args.origins_down,
         address_is_free: args.address_is_free,
+        force: args.force,
     };
     let event = args.common.json.then_some("amended");
     print_report(patchswarm_studio::amend(&args.common.into_selection(), &amendment)?, event)

@@ -449,8 +449,10 @@ fn init_imports_a_site_of_the_last_release() {
     assert_eq!(pushed["deltas"][0]["from"], "v4");
     assert!(pushed["base_bytes"].as_u64().unwrap() > 0);
 
+    let amend = format!("amend v7 --add-origin 127.0.0.1:9403 --origins-down {key}");
+    game.start(&amend).expect_failure(2, "could not serve");
     // No origin runs, so nobody holds the amendment yet.
-    game.start(&format!("amend v7 --add-origin 127.0.0.1:9403 --origins-down {key}")).end();
+    game.start(&format!("{amend} --force")).end();
     let origins = game.json("list")["origins"].to_string();
     assert!(origins.contains("127.0.0.1:9403"), "{origins}");
 }

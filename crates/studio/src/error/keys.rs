@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use patchswarm_runtime::Code;
-use patchswarm_trust::PatchId;
+use patchswarm_trust::{PatchId, PeerId};
 
 /// A failure that has to do with a granted or a revoked key.
 #[derive(Debug, thiserror::Error)]
@@ -77,6 +77,17 @@ pub enum KeyError {
          the game over with `promote --previous-key` first"
     )]
     KeysOnlyAtAnOrigin,
+    #[error(
+        "whoever has the game's retired key may be able to work out the key of the origin at {address}; run \
+         `patchswarm revoke {source_key}`, and start that origin with the key that it writes"
+    )]
+    FromARetiredKey { address: String, source_key: PeerId },
+    #[error(
+        "only a retired key has signed {}, and the ledger lacks what it says; if that is your own change, make it \
+         again with the present key and the release's manifest, and otherwise delete that file",
+        .0.display()
+    )]
+    RetiredStatement(PathBuf),
 }
 
 impl KeyError {
@@ -87,6 +98,8 @@ impl KeyError {
             Self::NotReissued(_)
             | Self::NotKept { .. }
             | Self::OfAnotherGame { .. }
+            | Self::FromARetiredKey { .. }
+            | Self::RetiredStatement(_)
             | Self::KeysOnlyAtAnOrigin => Code::Conflict,
             Self::HandoverUnfinished { cause, .. } => cause.code(),
             Self::GrantTaken(_)

@@ -22,9 +22,10 @@ pub use self::writing::Written;
 use self::{copies::Fault, list::Role};
 use crate::change::{Copies, Home, KeyCopies, Swap};
 use crate::given::{Channel, Given, Located};
+use crate::import::{self, Import, Mention};
 use crate::paths::{folder_of, public_manifest};
 use crate::store::NamedStore;
-use crate::{Error, OutOfReach, import};
+use crate::{Error, OutOfReach, derived};
 
 /// Another command holds the folders for as long as it copies a release.
 pub(crate) const LOCK_WAIT: Duration = Duration::from_secs(120);
@@ -77,7 +78,7 @@ struct Found {
     copy: LedgerCopy,
     role: Role,
     is_on_the_command_line: bool,
-    /// Set for a channel from before ledgers that has not been imported, and so must not be overwritten.
+    /// Set for a file from before ledgers that has not been imported, and so must not be overwritten.
     is_left_alone: bool,
 }
 
@@ -312,7 +313,7 @@ impl Folders {
     pub(crate) fn missing_site_of(&self, release: &Manifest) -> Option<OutOfReach> {
         let latest = self.latest();
         let is_listed = latest.is_some_and(|it| it.release(release.id()).is_some());
-        let is_from_before_ledgers = is_a_release(release) && release.terms().game.is_none();
+        let is_from_before_ledgers = derived::is_from_before_ledgers(release);
         let has_a_store = latest.is_some_and(|it| it.keys().store.is_some());
         let site = self.list.missing_sites.first();
         site.filter(|_| (is_listed || is_from_before_ledgers) && !has_a_store).cloned()
@@ -335,6 +336,35 @@ impl Folders {
     pub(crate) fn into_written(self) -> Written {
         self.unread.iter().for_each(|error| tracing::warn!("a copy was passed over: {error}"));
         Written { out_of_reach: self.list.out_of_reach.clone(), ..self.written }
+    }
+
+    /// What cannot be imported yet is not overwritten: a channel, and the statements of its releases.
+    fn import_channels(&mut self, draft: &mut Draft) -> Result<(), Error> {
+        let mut import = Import::new(self.list.paths(), self.wanted.at_any_cost);
+        let mut waiting = Vec::new();
+        for found in &mut self.copies {
+            if let Some(channel) = found.copy.channel().filter(|it| it.ledger().is_none()) {
+                let mention = match &self.target {
+                    Some(it) if is_one_file(&it.path, &channel.location) => Mention::Target,
+                    _ if found.is_on_the_command_line => Mention::Named,
+                    _ => Mention::None,
+                };
+                found.is_left_alone =
+                    found.role == Role::Noted || !import.channel(draft, channel, mention)?;
+                waiting.extend(
+                    channel.hints.iter().map(|it| it.patch).filter(|_| found.is_left_alone),
+                );
+            }
+        }
+        let mut others = Vec::new();
+        for found in &mut self.copies {
+            if let Some(Located { manifest, .. }) = found.copy.release() {
+                found.is_left_alone =
+                    waiting.contains(&manifest.id()) && import::lacks_a_statement(draft, manifest);
+                others.push(manifest.clone());
+            }
+        }
+        import.finish(draft, others)
     }
 
     fn ledgers(&self) -> Vec<Ledger> {
@@ -385,14 +415,7 @@ impl Home for Folders {
                 draft.import_statements(&release.manifest);
             }
         }
-        for found in &mut self.copies {
-            if let Some(channel) = found.copy.channel().filter(|it| it.ledger().is_none()) {
-                let terms = import::Terms { is_first, is_named: found.is_on_the_command_line };
-                found.is_left_alone =
-                    found.role == Role::Noted || !import::channel(draft, channel, terms)?;
-            }
-        }
-        Ok(())
+        self.import_channels(draft)
     }
 
     fn swap(&mut self, next: &Ledger) -> Result<Swap, Error> {

@@ -255,10 +255,10 @@ impl OriginKeys<'_> {
 
     /// Earlier programs carried a derived key on with no mark, so any key from before ledgers counts as one.
     fn marked(&self, secret: OriginSecret) -> OriginSecret {
-        OriginSecret {
-            derived_from: secret.derived_from.or(self.earlier.publisher_before_ledgers()),
-            ..secret
-        }
+        let keys = self.earlier.ledger().map(|it| it.keys());
+        let listed = keys.and_then(|it| it.provenance.derived.get(&secret.key.id()).copied());
+        let source = secret.derived_from.or(listed).or(self.earlier.publisher_before_ledgers());
+        OriginSecret { derived_from: source, ..secret }
     }
 }
 

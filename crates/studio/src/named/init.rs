@@ -21,7 +21,7 @@ use crate::change::{Changed, Copies, Delivery, Home, KeyCopies, Purpose, Request
 use crate::folders::key_copy_in;
 use crate::origin_keys::{SPARES_FILE, draw, origin_name, spares_in, spares_text};
 use crate::paths::folder_of;
-use crate::{Error, KeyError, roster};
+use crate::{Error, KeyError, derived, roster};
 
 /// A ledger's date never goes back, so one wrong clock would put off every expiry. `repair` resets a date that is
 /// further ahead than a time zone could explain.
@@ -176,11 +176,26 @@ pub(crate) fn repair(
             }
             true => {
                 draft.forget_a_date_after(patchswarm_runtime::unix_ms() + DATE_AHEAD_MAX_MS);
+                complete_an_import(draft, &reader, &ledger)?;
                 name_the_store(draft, &settings)
             }
             false => Ok(()),
         }
     })
+}
+
+/// The program that wrote the first format of ledgers left origins out of the roster, and listed no derived keys.
+fn complete_an_import(draft: &mut Draft, store: &NamedStore, ledger: &Ledger) -> Result<(), Error> {
+    let mut imported = Vec::new();
+    for patch in BTreeSet::from_iter(ledger.channels().flat_map(|(_, it)| it.served())) {
+        match store.manifest(ledger, patch) {
+            Err(Error::Named(_)) => {}
+            read => imported.extend(Some(read?).filter(derived::is_from_before_ledgers)),
+        }
+    }
+    imported.iter().for_each(|it| roster::add(draft, it));
+    derived::enter(draft, &imported);
+    Ok(())
 }
 
 /// Each release names the store's URL as a mirror. The served ones get the settings' URL, if that is new.

@@ -92,6 +92,7 @@ pub fn push(
     }
     push.recipe.build.metadata().to("read", &push.recipe.build)?;
     let ledger = store.ledger()?;
+    crate::derived::ensure_none_is_retired(ledger.game(), ledger.keys())?;
     store.ensure_channel_is_free(&ledger, &file)?;
     // A job may have the settings of a branch from before the game was closed.
     if store.settings.open

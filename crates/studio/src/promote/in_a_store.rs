@@ -41,6 +41,7 @@ pub(super) fn promote(
             {
                 return Err(NamedError::Pruned.into());
             }
+            crate::derived::enter_new(draft, std::slice::from_ref(manifest), source.outs)?;
             placing::enter(draft, release, unix_ms());
             roster::take(draft, manifest);
         }

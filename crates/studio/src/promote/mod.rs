@@ -204,9 +204,9 @@ impl<'a> Promoter<'a> {
                 },
             });
         }
-        ensure_may_sign(&folders.draft()?, &key, &options.publisher_key)?;
         let target = Target { path: options.channel.clone(), hints: Default::default() };
         folders.set_target(target.clone());
+        ensure_may_sign(&folders.draft()?, &key, &options.publisher_key)?;
         let (name, source, outs) =
             (file_name_of(&options.channel), given.channel().cloned(), folders.list().paths());
         let missing_site = folders
@@ -253,6 +253,9 @@ impl<'a> Promoter<'a> {
                 (old.is_none() && options.same_channel) || past.can_be_served_with(patch, manifest)
             },
         };
+        if self.key.id() == draft.game().owner() && draft.release(manifest.id()).is_none() {
+            crate::derived::enter_new(draft, std::slice::from_ref(manifest), &self.outs)?;
+        }
         placing::enter(draft, &self.release, now_ms);
         placing::put(draft, &self.name, manifest.id(), &placing, now_ms)?;
         if self.key.id() == draft.game().owner() {

@@ -26,7 +26,7 @@ use crate::folders::Written;
 use crate::paths::{ensure_local, folder_of};
 use crate::placing::version_of;
 use crate::subject::ensure_owns;
-use crate::{Error, roster};
+use crate::{Error, derived, roster};
 
 const HELD_BACK_ADVICE: &str =
     "; players get no update until then, so if an origin stays off, add --origins-down";
@@ -109,7 +109,7 @@ pub fn revoke(options: &RevokeOptions) -> Result<Revoked, Error> {
 /// [`RevokeOptions::key`] is not read.
 pub fn revoke_derived_keys(previous: &Path, options: &RevokeOptions) -> Result<Revoked, Error> {
     let old = files::read_key(previous)?.id();
-    let mut revoked = revoke_found(options, |_, manifests| Ok(derived_keys(manifests, old)))
+    let mut revoked = revoke_found(options, |known, all| Ok(derived::from_owner(known, all, old)))
         .unwrap_or_else(|error| Revoked { failure: Some(error), ..Revoked::default() });
     revoked.failure = revoked.failure.map(|cause| {
         let arguments = format!("{old} {}", options.game_arguments());
@@ -248,7 +248,7 @@ fn find_keys(known: &Draft, manifests: &[Manifest], given: &str) -> Result<Vec<P
         || keys.revoked.contains(&key)
         || keys.has_server_key(key)
         || manifests.iter().any(|it| keys_of(it).any(|it| it == key));
-    let derived = derived_keys(manifests, key);
+    let derived = derived::from_owner(known, manifests, key);
     match known.game().has_owner(key) {
         true if key != known.game().owner() && !derived.is_empty() => Ok(derived),
         true => Err(Error::Key(KeyError::RevokingTheOwner)),
@@ -271,11 +271,6 @@ fn granted_as(keys: &Keys, name: &str) -> Vec<PeerId> {
         );
     }
     meant
-}
-
-fn derived_keys(manifests: &[Manifest], owner: PeerId) -> Vec<PeerId> {
-    let derived = manifests.iter().flat_map(|it| roster::derived_from(it, owner));
-    Vec::from_iter(BTreeSet::from_iter(derived))
 }
 
 fn keys_of(manifest: &Manifest) -> impl Iterator<Item = PeerId> {

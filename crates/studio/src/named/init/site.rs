@@ -11,8 +11,9 @@ use super::{Init, NamedError, NamedStore};
 use crate::Error;
 use crate::change::{Copies, Home};
 use crate::folders::{FolderList, Folders, Wanted};
-use crate::given::Channel;
+use crate::given::{Channel, Located};
 use crate::named::objects::Scratch;
+use crate::site::RELEASES;
 
 pub(super) struct Site {
     folders: Folders,
@@ -24,14 +25,7 @@ impl Site {
     pub(super) fn find(store: &Store, init: &Init, key: PeerId) -> Result<Option<Self>, Error> {
         let mut channels = Vec::new();
         for name in store.children("")?.iter().filter(|it| it.ends_with(ChannelFile::SUFFIX)) {
-            // A bucket's manifests and statements are read on the web, as players read them.
-            let location = match &init.store {
-                Address::Folder(folder) => folder.join(name),
-                Address::Bucket { .. } => {
-                    let url = WebUrl::parse(init.direct.as_ref().unwrap_or(&init.url));
-                    url.map_or_else(|_| name.into(), |it| it.inside(name).to_string().into())
-                }
-            };
+            let location = location_of(init, name);
             channels.push(Channel::parse(&store.read(name)?.unwrap_or_default(), &location)?);
         }
         if channels.is_empty() {
@@ -48,7 +42,7 @@ impl Site {
             keys,
             product,
             channels: channels.clone(),
-            releases: Vec::new(),
+            releases: releases_in_a_bucket(store, init)?,
             at_any_cost: false,
         };
         let folders = Folders::open(list, wanted)?;
@@ -115,4 +109,28 @@ impl Site {
         copy_patch(&manifest, (&sources, &scratch.objects()), &is_there, &Controls::default())?;
         store.upload(&manifest, &missing, &scratch, &|_, _, _| ())
     }
+}
+
+/// A bucket's manifests and statements are read on the web, as players read them.
+fn location_of(init: &Init, name: &str) -> PathBuf {
+    match &init.store {
+        Address::Folder(folder) => folder.join(name),
+        Address::Bucket { .. } => {
+            let url = WebUrl::parse(init.direct.as_ref().unwrap_or(&init.url));
+            url.map_or_else(|_| name.into(), |it| it.inside(name).to_string().into())
+        }
+    }
+}
+
+/// The web lists no folders, and a release that no channel lists any more may have been withdrawn.
+fn releases_in_a_bucket(store: &Store, init: &Init) -> Result<Vec<Located>, Error> {
+    let mut releases = Vec::new();
+    if let Address::Bucket { .. } = init.store {
+        for folder in store.children(RELEASES)? {
+            let name = format!("{RELEASES}/{folder}/{}", Release::MANIFEST);
+            let location = location_of(init, &name);
+            releases.extend(store.read(&name)?.and_then(|it| Located::parse(&it, &location).ok()));
+        }
+    }
+    Ok(releases)
 }
