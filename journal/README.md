@@ -160,6 +160,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [Ledgers in the swarm](ledgers-in-the-swarm.md)
 - [An install follows the ledger](an-install-follows-the-ledger.md)
 - [Stops that hold](stops-that-hold.md)
+- [What an import believes](what-an-import-believes.md)
 - [Installing at the speed of the disk](installing-at-the-speed-of-the-disk.md)
 - [One planner for an install, and a quick update in twice the time of `find`](one-planner.md)
 - [One hash of a pak, one layer for files, and what holds a download](one-hash-and-one-layer.md)

@@ -12,4 +12,4 @@ Found as new. Severity S1. Mended.
 
 **Test.** `a_handover_stops_the_origins_keys_that_follow_from_the_old_key`.
 
-**Cost.** Such a game's players get no update between the two steps, which with uploads by hand takes a second command. The keys are found in the manifests at hand, so one that only a deleted release shows as derived is missed; `release` refuses that key under the new owner.
+**Cost.** Such a game's players get no update between the two steps, which with uploads by hand takes a second command. At first it [missed a key whose release was deleted](a-handover-misses-a-derived-key-whose-release-was-deleted.md).
