@@ -8,7 +8,7 @@ use patchswarm_trust::{Deadline, Draft, Manifest, Origin, Servers, StatementErro
 use patchswarm_update::Release;
 
 use crate::change::{Heard, Home};
-use crate::named::Selected;
+use crate::named::{NamedError, Selected};
 use crate::origin_keys::{OriginSecret, origin_name};
 use crate::paths::folder_of;
 use crate::subject::{Report, Selection, Subject};
@@ -209,7 +209,7 @@ impl Amendment {
         };
         match others.iter().find(is_left_out) {
             Some(other) if draft.keys().store.is_some() && !self.force => {
-                Err(Error::OriginLeftOut(placing::version_of(draft, other.id())))
+                Err(NamedError::OriginLeftOut(placing::version_of(draft, other.id())).into())
             }
             _ => Ok(()),
         }

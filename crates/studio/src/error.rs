@@ -219,11 +219,6 @@ pub enum Error {
     )]
     NamesakeChannel(PathBuf),
     #[error(
-        "the origin could not serve {0}, which was signed with other spare keys; first give that channel a release \
-         of today, or add --force to leave it with the origins that it has"
-    )]
-    OriginLeftOut(String),
-    #[error(
         "{0} is an old copy of its channel, which has gone on to another release; use the latest file or, if \
          that is lost, promote the manifest of the release that is to be live"
     )]
@@ -323,9 +318,8 @@ impl Error {
             Self::Named(error) => error.code(),
             Self::Key(error) => error.code(),
             Self::Update(error) => error.code(),
-            Self::PatchChanged(_) | Self::Publish { reason: Read(_) | SizeChanged(_), .. } => {
-                Code::System
-            }
+            Self::PatchChanged(_) => Code::System,
+            Self::Publish { reason: Read(_) | SizeChanged(_), .. } => Code::System,
             Self::Statement(_)
             | Self::Publish { .. }
             | Self::NotAFile(_)
@@ -347,7 +341,6 @@ impl Error {
             | Self::SecretInLocation
             | Self::CopiedChannel(_)
             | Self::NamesakeChannel(_)
-            | Self::OriginLeftOut(_)
             | Self::ChannelWentOn(_)
             | Self::DerivedOriginKey(_) => Code::Usage,
             Self::OutInUse(_) | Self::FolderInUse(_) => Code::InUse,

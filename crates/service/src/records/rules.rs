@@ -88,6 +88,13 @@ impl Order {
     pub(crate) const MAX: Self = Self(1 << 53);
 }
 
+impl Conviction {
+    /// The blocks of a release from before ledgers have no date, so the time of the ban stands in.
+    fn date(&self) -> Option<Date> {
+        self.proof.1.or(Some(Date(self.order.0)))
+    }
+}
+
 impl Ban {
     pub(crate) fn culprits(&self) -> BTreeSet<PeerId> {
         self.convictions.iter().filter(|it| !it.is_pardoned).map(|it| it.proof.0).collect()
@@ -185,13 +192,13 @@ impl Rules {
     /// Whether any proof that still counts `is_void`.
     pub(crate) fn has_proofs(&self, is_void: impl Fn(Option<Date>) -> bool) -> bool {
         let mut all = self.bans.values().flat_map(|it| &it.convictions);
-        all.any(|it| !it.is_pardoned && is_void(it.proof.1))
+        all.any(|it| !it.is_pardoned && is_void(it.date()))
     }
 
     /// A ban that rested only on those proofs ends.
     pub(crate) fn pardon(&mut self, is_void: impl Fn(Option<Date>) -> bool) {
         let all = self.bans.values_mut().flat_map(|it| &mut it.convictions);
-        all.for_each(|it| it.is_pardoned |= is_void(it.proof.1));
+        all.for_each(|it| it.is_pardoned |= is_void(it.date()));
     }
 
     /// Those that hold, the latest first.
@@ -284,6 +291,19 @@ mod tests {
         assert_eq!(ids.each_ref().map(|it| rules.is_banned(it)), [false, false, true, true]);
         rules.convict(&ids[0], proof(0, 3), Order(6));
         assert!(rules.is_banned(&ids[0]));
+    }
+
+    #[test]
+    fn an_amnesty_finds_a_proof_with_no_date_by_the_time_of_its_ban() {
+        let mut rules = begun(1);
+        let ids = ["before", "during", "after"].map(|it| rules.id_of(it));
+        for (key, id) in (1..).zip(&ids) {
+            rules.convict(id, (PeerId([key; 32]), None), Order(u64::from(key) * 100));
+        }
+        let is_void = |date: Option<Date>| date.is_some_and(|it| (150..250).contains(&it.0));
+        assert!(rules.has_proofs(is_void));
+        rules.pardon(is_void);
+        assert_eq!(ids.each_ref().map(|it| rules.is_banned(it)), [true, false, true]);
     }
 
     #[test]

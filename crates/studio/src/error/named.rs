@@ -179,6 +179,11 @@ pub enum NamedError {
         "this game's origins are {0}; give those to --origin, and change them afterwards with `amend`"
     )]
     OtherOrigins(String),
+    #[error(
+        "the origin could not serve {0}, which was signed with other spare keys; first give that channel a release \
+         of today, or add --force to leave it with the origins that it has"
+    )]
+    OriginLeftOut(String),
     #[error("this game has no origins; leave out --origin, and add one afterwards with `amend`")]
     HasNoOrigins,
     #[error(
@@ -223,6 +228,7 @@ impl NamedError {
             | Self::StoppedRelease(_)
             | Self::KeyInStore(_)
             | Self::OtherOrigins(_)
+            | Self::OriginLeftOut(_)
             | Self::OriginTwice(_)
             | Self::HasNoOrigins
             | Self::HasAService
