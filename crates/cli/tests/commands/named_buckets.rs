@@ -62,8 +62,7 @@ fn init_imports_a_site_that_was_uploaded_to_the_bucket() {
     for (path, file) in crate::folders::tree(&game.launch.path("www")) {
         file.inspect(|(bytes, _)| game.overwrite(path.to_str().unwrap(), bytes));
     }
-    let init = format!("{} --direct {}", game.init_line(), game.url);
-    let said = game.json(&format!("{init} --publisher-key r1/publisher.key"));
+    let said = game.json(&format!("{} --publisher-key r1/publisher.key", game.init_line()));
     game.pin = said["game"].as_str().unwrap().into();
     game.launch.copy("r1", "keys");
     assert!(game.push("2", "live")["base_bytes"].as_u64().unwrap() >= 300_000);
