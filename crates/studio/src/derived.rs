@@ -8,7 +8,6 @@ use std::path::PathBuf;
 
 use patchswarm_trust::{Draft, Game, Keys, Manifest, PeerId};
 
-use crate::folders::is_a_release;
 use crate::origin_keys::OriginSecret;
 use crate::{Error, KeyError, roster};
 
@@ -95,7 +94,7 @@ pub(crate) fn ensure_none_is_retired(game: &Game, keys: &Keys) -> Result<(), Key
 }
 
 pub(crate) fn is_from_before_ledgers(manifest: &Manifest) -> bool {
-    is_a_release(manifest) && manifest.terms().game.is_none()
+    manifest.index().is_some() && manifest.terms().game.is_none()
 }
 
 fn latest_publishers_first<'a>(game: &Game, manifests: &'a [Manifest]) -> Vec<&'a Manifest> {
