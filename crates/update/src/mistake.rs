@@ -137,15 +137,6 @@ pub enum Mistake {
 const NAMED: usize = 5;
 
 impl Mistake {
-    /// Fails if there is any mistake, unless the studio has forced the release.
-    pub fn refuse(mistakes: Vec<Self>, is_forced: bool) -> Result<(), crate::Error> {
-        if !mistakes.is_empty() && !is_forced {
-            return Err(crate::Error::Mistakes(mistakes));
-        }
-        mistakes.iter().for_each(|mistake| tracing::warn!("forced, although {mistake}"));
-        Ok(())
-    }
-
     /// The mistake of this kind, if there is any path.
     pub(crate) fn about(paths: Vec<String>, kind: fn(Vec<String>) -> Self) -> Option<Self> {
         (!paths.is_empty()).then(|| kind(paths))

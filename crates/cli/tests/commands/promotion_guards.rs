@@ -31,6 +31,18 @@ fn a_beta_takes_no_file_from_the_players_unless_that_is_named() {
 }
 
 #[test]
+fn a_withdrawn_releases_own_files_may_go_and_those_of_the_one_before_may_not() {
+    let game = on_a_cdn();
+    push(&game, ("1.0", "live"), &[], "");
+    push(&game, ("2.0", "beta"), &[], "");
+    push(&game, ("1.1", "live"), &["french"], "");
+    push(&game, ("1.2", "live"), &["french", "crash"], "");
+    game.succeed("withdraw 1.2");
+    game.start("promote 2.0 --to live").expect_failure(2, "would lose french (6 bytes); ");
+    game.succeed("promote 2.0 --to live --drop french");
+}
+
+#[test]
 fn a_push_on_an_old_base_takes_no_file_either() {
     let game = on_a_cdn();
     push(&game, ("1.0", "live"), &[], "");
@@ -84,6 +96,8 @@ fn a_key_that_cannot_open_a_pre_load_promotes_it_only_over_its_base() {
     game.push("1.0", "live");
     push(&game, ("2.0", "next"), &[], "--sealed");
     game.succeed("promote 1.0 --to other");
+    // This signs both releases again, under new ids.
+    game.succeed(&format!("revoke {}", game.json("list")["admission"].as_str().unwrap()));
     game.succeed("promote 2.0 --to other --publisher-key ci.key");
     push(&game, ("1.1", "live"), &["french"], "");
     game.start("promote 2.0 --to live --publisher-key ci.key")
@@ -104,7 +118,8 @@ fn a_build_that_has_lost_its_modes_is_refused() {
 #[test]
 fn no_token_of_the_service_is_pushed_under_any_name() {
     let game = Game::before_init(None);
-    game.succeed(&format!("{} --records records", game.init_line()));
+    let records = tempfile::tempdir().unwrap();
+    game.succeed(&format!("{} --records {}", game.init_line(), records.path().display()));
     let (line, bare) = (game.push_line("1.0", "live"), "5a".repeat(32));
     fs::create_dir(game.launch.path("ci")).unwrap();
     game.launch.copy("keys/publisher.key", "ci/key");
@@ -152,7 +167,7 @@ fn with_no_store_a_beta_takes_no_file_from_the_players() {
     };
     launch.succeed(&promotion(2));
     assert_eq!(
-        launch.start(&promotion(3)).end().0,
+        launch.command(&promotion(3)).output().unwrap().status.code(),
         Some(2),
         "known issue: with no store, `promote` compares nothing"
     );

@@ -6,6 +6,7 @@ use patchswarm_update::{Mistake, Release};
 use super::bases::is_distrusted;
 use super::{NamedError, NamedStore};
 use crate::Error;
+use crate::placing::older_releases;
 
 /// What the studio has said of the losses that a promotion may bring.
 #[derive(Clone, Debug, Default)]
@@ -40,8 +41,15 @@ impl Guard<'_> {
             return Ok(());
         }
         let mut mistakes = Vec::new();
-        let is_weighed = |it: &PatchId| Some(*it) != base && !is_distrusted(draft, *it);
-        for replaced in state.live.into_iter().chain(state.next).filter(is_weighed) {
+        // Players are to lose what a withdrawn release brought, and so are owed what a rollback would give them.
+        let is_good =
+            |it: &PatchId| !draft.is_withdrawn_for_good(*it) && !is_distrusted(draft, *it);
+        let live = state
+            .live
+            .and_then(|live| [live].into_iter().chain(older_releases(draft, state)).find(is_good));
+        for replaced in
+            live.into_iter().chain(state.next.filter(is_good)).filter(|it| Some(*it) != base)
+        {
             match self.store.release(self.ledger, replaced, self.signer) {
                 // Promoting another release is how the studio gets past one that the store has lost.
                 Err(Error::Named(NamedError::LostManifest(_))) => {}

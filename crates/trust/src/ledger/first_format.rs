@@ -16,7 +16,7 @@ use super::reader::Reader;
 use super::releases::{ReleaseEntry, Releases, WayBack};
 use super::signed::Body;
 use super::table::Table;
-use crate::{Draft, PatchId, PeerId, Statement};
+use crate::{PatchId, PeerId, Statement};
 
 pub(super) const FILE_LABEL: &[u8] = b"patchswarm ledger 1\n";
 
@@ -127,10 +127,7 @@ impl Channel {
         };
         state.abandon_the_newer(number);
         // The format does not tell a rollback from a withdrawal and a promotion, so the studio must say what it means.
-        let is_withdrawn = |patch: &PatchId| {
-            let reason = withdrawals.get(patch).and_then(|it| it.reason_for(*patch));
-            reason.is_some_and(|it| it != Draft::REISSUE_REASON)
-        };
+        let is_withdrawn = |patch: &PatchId| withdrawals.contains_key(patch);
         let last = state.former().find(|it| number(*it).is_some()).filter(is_withdrawn);
         state.last_rollback = last.map(|patch| LastRollback { patch, is_in_doubt: true });
         state

@@ -29,9 +29,13 @@ impl Release {
         if old.is_secret() {
             return Ok(Vec::new());
         }
-        let (new, id, old) = (self.whole(), Digest(old.manifest().id().0), old.whole());
+        let (new, manifest, old) = (self.whole(), old.manifest(), old.whole());
         if let Some(outline) = self.outline() {
-            let was_compared = outline.preloads.iter().any(|it| it.from.contains(&id));
+            // A revocation may have given the base another id.
+            let entry = manifest.ledger().and_then(|it| it.release(manifest.id()));
+            let mut ids = entry.into_iter().flat_map(|it| it.predecessors()).chain([manifest.id()]);
+            let was_compared =
+                ids.any(|id| outline.preloads.iter().any(|it| it.from.contains(&Digest(id.0))));
             let (sealed, replaced) = (new.version.clone(), old.version.clone());
             let mistake = Mistake::SealedAndUncompared { sealed, replaced };
             return Ok(Vec::from_iter((!was_compared).then_some(mistake)));
@@ -65,6 +69,17 @@ impl Recipe {
             }
         }
         Ok(true)
+    }
+}
+
+impl Mistake {
+    /// Fails if there is any mistake, unless the studio has forced the release.
+    pub fn refuse(mistakes: Vec<Self>, is_forced: bool) -> Result<(), Error> {
+        if !mistakes.is_empty() && !is_forced {
+            return Err(Error::Mistakes(mistakes));
+        }
+        mistakes.iter().for_each(|mistake| tracing::warn!("forced, although {mistake}"));
+        Ok(())
     }
 }
 

@@ -184,7 +184,7 @@ class Store(Releases):
         await self.nap()
         await (self.new_origin_key() if self.launch.seed % 3 == 0 else self.push())
         await self.nap()
-        await self.change("promote", version, "--to", "live", "--wait", "20s", live=version)
+        await self.change("promote", version, "--to", "live", "--wait", "20s", "--drop", "more/fix-*.pak", live=version)
         self.offers_preload = False
         await self.nap()
         await self.job("unlock", version)
