@@ -4,32 +4,33 @@
 //! every receipt would need, and is only asked while the origin would otherwise wait for `vouch`.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
-use patchswarm_runtime::GameKeeper;
+use patchswarm_runtime::{Controls, GameKeeper, Keepers};
 use patchswarm_store::{Settings, Store};
 use patchswarm_trust::Ledger;
 
-use crate::readers::READ_EVERY;
-use crate::server::{Server, TICK, sleep};
+/// How soon an origin that awaits attestation is noticed.
+const CHECK_EVERY: Duration = Duration::from_millis(50);
+const READ_EVERY: Duration = Duration::from_secs(1);
 
-/// Runs until the server stops.
-pub(crate) fn watch(server: &Server, settings: &Path) {
-    let mut has_warned = false;
-    while !server.controls.is_stopped() {
-        let mut waiting = server.keepers.all();
+/// Runs until the controls are stopped.
+pub(crate) fn watch(keepers: &Keepers, settings: &Path, controls: &Controls) {
+    let (mut has_warned, mut due) = (false, Instant::now());
+    while !controls.is_stopped() {
+        let mut waiting = keepers.all();
         waiting.retain(GameKeeper::awaits_attestation);
-        if waiting.is_empty() {
-            sleep(TICK, &server.controls);
-            continue;
-        }
-        match read(settings) {
-            Ok(ledger) => waiting.iter().for_each(|it| it.store_attests(&ledger)),
-            Err(error) if !std::mem::replace(&mut has_warned, true) => {
-                tracing::warn!(%error, "this origin cannot read the store itself");
+        if !waiting.is_empty() && Instant::now() >= due {
+            match read(settings) {
+                Ok(ledger) => waiting.iter().for_each(|it| it.store_attests(&ledger)),
+                Err(error) if !std::mem::replace(&mut has_warned, true) => {
+                    tracing::warn!(%error, "this origin cannot read the store itself");
+                }
+                Err(_) => {}
             }
-            Err(_) => {}
+            due = Instant::now() + READ_EVERY;
         }
-        sleep(READ_EVERY, &server.controls);
+        std::thread::sleep(CHECK_EVERY);
     }
 }
 

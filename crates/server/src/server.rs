@@ -164,7 +164,7 @@ impl<'a> Server<'a> {
     ) {
         self.spawn(scope, || self.scrub());
         if let Some(settings) = self.config.origin.as_ref().and_then(|it| it.attested_by.as_ref()) {
-            self.spawn(scope, || crate::attesting::watch(self, settings));
+            self.spawn(scope, || crate::attesting::watch(&self.keepers, settings, &self.controls));
         }
         let mut running = BTreeMap::<PatchId, (Arc<Serving>, ScopedJoinHandle<()>)>::new();
         let mut steady_at = Instant::now();

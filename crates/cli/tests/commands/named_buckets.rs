@@ -67,6 +67,7 @@ fn init_imports_a_site_that_was_uploaded_to_the_bucket() {
     game.launch.copy("r1", "keys");
     assert!(game.push("2", "live")["base_bytes"].as_u64().unwrap() >= 300_000);
     let _origin = game.origin(&["live"]);
+    game.succeed("vouch");
     game.assert_gives("live", "2");
 }
 

@@ -87,7 +87,7 @@ fn every_byte_of_a_ledger_is_signed() {
         assert!(Ledger::from_bytes(&bytes[..at]).is_err(), "{at} bytes");
     }
     assert!(Ledger::from_bytes(&[&bytes[..], &[0]].concat()).is_err());
-    assert_eq!(Ledger::from_bytes(b"patchswarm ledger 2\nmore"), Err(LedgerError::Newer));
+    assert_eq!(Ledger::from_bytes(b"patchswarm ledger 3\nmore"), Err(LedgerError::Newer));
     let long = [bytes, vec![0; Ledger::LEN_MAX]].concat();
     assert_eq!(Ledger::from_bytes(&long), Err(LedgerError::TooLong));
 }

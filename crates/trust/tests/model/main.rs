@@ -102,8 +102,8 @@ holds! {
     a_handover_beside_a_thief: STOLEN_OWNER;
     an_origin_behind_a_cache: BEHIND_A_CACHE;
     a_withdrawal_that_travels_alone: OUTAGE;
-    a_restore_to_a_new_address: Scene { restores: 1, ..scene(1, &[AddOrigin, Move, Repair]) };
-    a_revocation_and_a_new_address: Scene { restores: 1, ..scene(1, &[RevokeCommonKey, Move, Repair]) };
+    a_restore_to_a_new_address: Scene { restores: 1, ..scene(1, &[AddOrigin, Move, Withdraw]) };
+    a_revocation_and_a_new_address: Scene { restores: 1, ..scene(1, &[RevokeCommonKey, Move, Withdraw]) };
     pruning: Scene { starts: 1, restores: 1, ..scene(1, &[LIVE, Prune, Withdraw]) };
     pruning_a_thiefs_release: Scene { restores: 1, thief: THIEF, ..scene(1, &[Revoke, Reissue, Prune]) };
     an_added_origin: Scene { starts: 1, restores: 1, ..scene(1, &[AddOrigin, Withdraw]) };
