@@ -49,6 +49,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [What the protocol can do without](what-the-protocol-can-lose.md)
 - [Everyone finishes](everyone-finishes.md)
 - [Whose word on the time counts](whose-word-on-the-time.md)
+- [When an origin doubts its clock](when-an-origin-doubts-its-clock.md)
 - [Judging clocks by true time](clocks-by-true-time.md), which replaces [Judging clocks by round trips](clocks-by-round-trip.md) and [Noticing a wrong clock](noticing-a-wrong-clock.md)
 - [Proofs and blocks on a busy line](proofs-on-a-busy-line.md)
 - [Margins for the launches that held by luck](launches-that-held-by-luck.md)

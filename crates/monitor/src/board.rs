@@ -236,6 +236,11 @@ impl Board {
         }
     }
 
+    /// Only an origin that has no time servers is called unsynchronised, and it abstains only in doubt.
+    pub(crate) fn doubts_its_clock(&self) -> bool {
+        self.doubted_ms.is_some() || (self.is_abstaining && self.is_unsynchronised)
+    }
+
     pub(crate) fn is_whole(&self) -> bool {
         self.status.is_some_and(|(it, _)| it.detail.verified_bytes >= self.manifest.layout().size())
     }

@@ -61,7 +61,9 @@ pub fn log_report(report: &Report) {
             warn!(error_ms, "the time servers show that this machine's clock is wrong; set it");
         }
         Report::Abstaining { is_abstaining: true } => {
-            warn!("most time servers fail or disagree, so stamps tell no time; check them");
+            warn!(
+                "stamps tell no time; check the time servers or, with none, this machine's clock"
+            );
         }
         Report::Abstaining { is_abstaining: false } => info!("stamps tell the time again"),
         Report::OwnClock { is_synchronised: false } => {

@@ -69,7 +69,7 @@ impl Sheet {
         match board.role {
             Role::Origin => {
                 let help = "Whether its time servers show that this origin's clock is wrong.";
-                self.flag("clock_doubted", help, board.doubted_ms.is_some())
+                self.flag("clock_doubted", help, board.doubts_its_clock())
             }
             Role::Player => {
                 self.flag("saved", "Whether the output is verified and synced.", board.saved)

@@ -132,6 +132,9 @@ pub enum Input {
     ClockPolicy(ClockPolicy),
     /// How many time servers an origin has. Until this comes it has none, and states its own clock.
     TimeServers(usize),
+    /// Whether a time service keeps the clock of an origin that has no time servers. It is repeated,
+    /// since a step of the clock voids a yes.
+    ClockIsSynchronised(bool),
     /// One server's answer to [`Output::AskTime`].
     Time(TimeAnswer),
     /// An origin is to count the swarm from now on; see [`crate::Node::census`].

@@ -6,6 +6,7 @@
 mod server;
 mod session;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,14 +15,22 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 pub use server::{Server, ServerError};
-use session::Session;
+use session::{Failure, Session};
 
 /// After so many failures in a row, a server's name is looked up and its keys are agreed again.
 const FAILURES_MAX: u32 = 4;
 
-/// The time for that, and the pause before it.
-const CONNECT_TIME: Duration = Duration::from_secs(5);
+/// The time for that, with room for a few dead addresses, and the pause before it.
+const CONNECT_TIME: Duration = Duration::from_secs(30);
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
+
+/// The rest between requests once a server finds them too many. It doubles each time that the server says so,
+/// up to NTP's usual longest poll, and each answer takes an eighth off.
+const REST_MIN: Duration = Duration::from_secs(2);
+const REST_MAX: Duration = Duration::from_secs(1024);
+
+/// The addresses that are remembered to have denied us. A name has far fewer.
+const DENIED_MAX: usize = 256;
 
 /// Queries that may wait for one server. Each client has one open at a time.
 const WAITING_MAX: usize = 1024;
@@ -60,6 +69,9 @@ struct Asker {
     asked_at: Option<Instant>,
     /// Whether the log's last word is that the server fails.
     is_failing: bool,
+    /// What the server has made us leave between requests.
+    rest: Duration,
+    denied: Vec<SocketAddr>,
 }
 
 impl Client {
@@ -68,7 +80,7 @@ impl Client {
         let mut tasks = JoinSet::new();
         let spawn = |(place, server)| {
             let (sender, queries) = mpsc::channel(WAITING_MAX);
-            tasks.spawn(Asker { server, place, queries, asked_at: None, is_failing: false }.run());
+            tasks.spawn(Asker::new(server, place, queries).run());
             sender
         };
         Self::of(servers.into_iter().enumerate().map(spawn).collect(), tasks.into())
@@ -101,9 +113,16 @@ impl Client {
 }
 
 impl Asker {
+    fn new(server: Server, place: usize, queries: mpsc::Receiver<Query>) -> Self {
+        let (rest, denied) = Default::default();
+        Self { server, place, queries, asked_at: None, is_failing: false, rest, denied }
+    }
+
     async fn run(mut self) {
         for attempt in 0.. {
-            let reason = match timeout(CONNECT_TIME, Session::open(&self.server, attempt)).await {
+            let opened =
+                timeout(CONNECT_TIME, Session::open(&self.server, attempt, &self.denied)).await;
+            let reason = match opened {
                 Ok(Ok(session)) => self.ask_until_it_fails(session).await,
                 Ok(Err(reason)) => reason,
                 Err(_) => "no answer".into(),
@@ -124,10 +143,10 @@ impl Asker {
             self.asked_at = Some(Instant::now());
             match timeout_at(given_up_at, session.read())
                 .await
-                .unwrap_or(Err("no answer in time".into()))
+                .unwrap_or(Err(Failure::Other("no answer in time".into())))
             {
                 Ok(unix_ms) => {
-                    failures = 0;
+                    (failures, self.rest) = (0, self.rest * 7 / 8);
                     if std::mem::take(&mut self.is_failing) {
                         tracing::info!(server = %self.server, "a time server answers again");
                     }
@@ -135,7 +154,16 @@ impl Asker {
                         answers.try_send(Answer { query, server: self.place, unix_ms }).ok();
                     }
                 }
-                Err(why) => (failures, reason) = (failures + 1, why),
+                Err(Failure::TooOften) => {
+                    self.rest = (2 * self.rest).clamp(REST_MIN, REST_MAX);
+                    tracing::warn!(server = %self.server, rest = ?self.rest, "a time server wants fewer requests");
+                }
+                Err(Failure::Denied(address)) => {
+                    self.denied.insert(0, address);
+                    self.denied.truncate(DENIED_MAX);
+                    return format!("{address} denies access, and is not asked again");
+                }
+                Err(Failure::Other(why)) => (failures, reason) = (failures + 1, why),
             }
         }
         reason
@@ -143,6 +171,13 @@ impl Asker {
 
     /// The queries for the next request, once that may leave.
     async fn gather(&mut self) -> Vec<Query> {
+        if let Some(rested_at) = self.asked_at.map(|at| at + self.rest) {
+            // A query that waited through the rest would leave too little time for its answer.
+            while Instant::now() < rested_at {
+                sleep_until(rested_at).await;
+                while self.queries.try_recv().is_ok() {}
+            }
+        }
         let Some(first) = self.queries.recv().await else { return std::future::pending().await };
         if let Some(asked_at) = self.asked_at {
             sleep_until(asked_at + first.pause).await;
@@ -177,6 +212,35 @@ mod tests {
             }
         });
         name.parse().unwrap()
+    }
+
+    /// How many requests a server gets in a flood of queries, if it answers each with this kiss code.
+    async fn requests_after(code: &[u8; 4]) -> usize {
+        let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let name = format!("ntp://{}", socket.local_addr().unwrap());
+        let client = Client::start(vec![name.parse().unwrap()]);
+        let (mut requests, mut packet, mut first_at) = (0, [0; 48], None);
+        while first_at.is_none_or(|at: Instant| at.elapsed() < REST_MIN * 3 / 4) {
+            client.ask(0, Duration::ZERO, Duration::from_secs(60));
+            let request = timeout(Duration::from_millis(20), socket.recv_from(&mut packet)).await;
+            let Ok(Ok((_, caller))) = request else { continue };
+            first_at.get_or_insert_with(Instant::now);
+            requests += 1;
+            packet.copy_within(40..48, 24);
+            packet[..2].copy_from_slice(&[0b11_100_100, 0]);
+            packet[12..16].copy_from_slice(code);
+            socket.send_to(&packet, caller).await.unwrap();
+        }
+        requests
+    }
+
+    #[tokio::test]
+    async fn a_kiss_of_death_slows_or_ends_the_requests() {
+        let (rate, deny, restricted) =
+            tokio::join!(requests_after(b"RATE"), requests_after(b"DENY"), requests_after(b"RSTR"));
+        // On a busy machine, the rest may end before the count does.
+        assert!(rate <= 2, "{rate}");
+        assert_eq!((deny, restricted), (1, 1));
     }
 
     #[tokio::test]

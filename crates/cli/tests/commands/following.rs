@@ -306,7 +306,8 @@ fn a_lone_origin_with_an_empty_disk_says_no_yes_once_its_channel_has_expired() {
     [LIVE, "r1"].iter().for_each(|it| copy(&launch, it, &format!("cache/{it}")));
     launch.write("copy", launch.read("r1/public/release.manifest"));
     withdraw(&launch, 1);
-    launch.write("shift", [0; 16]);
+    // The 1 says that a time service keeps the shifted clock.
+    launch.write("shift", [&[0; 16][..], &[1]].concat());
     let_eight_days_pass(&launch);
     let mut origin = origin(&launch, &format!("cache/{LIVE}"), "--clock-shift shift");
     expect(&mut origin, "started", &launch, 1);

@@ -18,6 +18,16 @@ const A_MINUTE_FAST: &str = "#include <time.h>
         return result;
     }";
 
+/// Gives every name two addresses. Nothing listens at the first.
+const FIRST_ADDRESS_DEAD: &str = r#"
+    #include <dlfcn.h>
+    #include <netdb.h>
+    typedef struct addrinfo Info;
+    int getaddrinfo(const char *name, const char *port, const Info *hints, Info **found) {
+        int (*real)(const char *, const char *, const Info *, Info **) = dlsym(dlopen("libc.so.6", RTLD_LAZY), "getaddrinfo");
+        return real("127.0.0.2", port, hints, found) ?: real("127.0.0.1", port, hints, &(*found)->ai_next);
+    }"#;
+
 /// A server's ports, which it has again after an outage.
 struct Server {
     ntp: u16,
@@ -147,6 +157,39 @@ fn an_origin_judges_a_channels_expiry_by_its_time_server() {
     ));
     origin.expect("started");
     game.assert_gives("live", "1.0");
+}
+
+#[test]
+fn an_origin_whose_unkept_clock_is_past_the_expiry_abstains_and_a_right_player_installs() {
+    let game = Game::before_init(None);
+    let pin = game.json(&format!("{} --valid 1h", game.init_line()))["game"].take();
+    let game = Game { pin: pin.as_str().unwrap().into(), ..game };
+    game.push("1.0", "live");
+    game.launch.write("shift", [3 * 3_600_000_000, 0].map(i64::to_le_bytes).as_flattened());
+    let mut origin = game.start(&format!(
+        "origin --follow www/live.channel --store origin --key keys/origin-0.key --json \
+         --http 127.0.0.1:0 --listen 127.0.0.1:{} --clock-shift shift",
+        game.launch.port
+    ));
+    let site = Site::of(&mut origin);
+    site.wait_until(|site| warns(site, "clock_doubted"));
+    assert!(!warns(&site, "time_servers_failed"));
+    game.assert_gives("live", "1.0");
+}
+
+#[test]
+fn a_name_whose_first_address_is_dead_is_asked_at_the_next_by_nts() {
+    let (Some(launch), server) = (launch(), Server::new()) else { return };
+    let _server = server.start(&launch, false);
+    let mut command = launch.command(&format!(
+        "origin pub/patch.manifest patch --key pub/origin-0.key --json --no-http \
+         --listen 127.0.0.1:{} --clock-shift shift {}",
+        launch.port,
+        server.by_nts()
+    ));
+    command.env("SSL_CERT_FILE", launch.path("time.pem"));
+    launch.preload(&mut command, FIRST_ADDRESS_DEAD);
+    Process::spawn(command).expect("doubted");
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::{ClockPolicy, Event, Time};
 
 /// A smaller jump of the wall clock is only the delay between reading the two clocks.
-const STEP_MIN_MS: i64 = 50;
+pub(super) const STEP_MIN_MS: i64 = 50;
 
 /// While the verdict is open, a peer asks for a stamp so many times in an interval.
 const ASKS_PER_INTERVAL: u32 = 4;
@@ -26,6 +26,8 @@ pub(crate) struct Clock {
     is_checked: bool,
     /// Since when every stamp has abstained.
     abstained_at: Option<Time>,
+    /// Those stamps span an interval, so they were not merely signed in haste.
+    is_outage: bool,
     /// When to ask for another stamp, if the last has left the verdict open. Only a stamp sets this, so a
     /// queue of stamps does not lengthen itself.
     ask_at: Option<Time>,
@@ -42,6 +44,7 @@ impl Clock {
             system_offset: cx.clock_offset(),
             is_checked: false,
             abstained_at: None,
+            is_outage: false,
             ask_at: None,
             must_ask: false,
         }
@@ -92,6 +95,7 @@ impl Clock {
         // A first abstention mostly means that a key fell due while the origin was asking.
         self.must_ask |= stamp.abstains() && self.abstained_at.is_none();
         self.abstained_at = self.abstained_at.or(Some(cx.now)).filter(|_| stamp.abstains());
+        self.is_outage = self.abstained_at.is_some_and(|at| cx.now - at >= cx.interval);
     }
 
     pub(crate) fn disclosed(&mut self, cx: &Context, key: &KeyRelease) {
@@ -127,9 +131,15 @@ impl Clock {
     fn corrected_offset(&self, cx: &Context) -> Option<i64> {
         let refused_at = self.refused_at.filter(|_| self.policy != ClockPolicy::Strict)?;
         let has_waited = cx.now - refused_at >= cx.interval / ASKS_PER_INTERVAL;
-        self.origins
-            .true_offset(cx.now.millis())
-            .filter(|_| has_waited || !self.lacks_second_opinion(cx))
+        let told = self.origins.true_offset(cx.now.millis());
+        told.filter(|_| has_waited || !self.lacks_second_opinion(cx))
+            .or_else(|| self.offset_in_an_outage(cx))
+    }
+
+    /// While origins only abstain, a slow clock is refused by their lower bound and would wait for the
+    /// outage to end. Raising it to that bound can only bring it nearer to the true time.
+    fn offset_in_an_outage(&self, cx: &Context) -> Option<i64> {
+        self.origins.least_offset(cx.now.millis()).filter(|_| self.is_outage)
     }
 
     fn lacks_second_opinion(&self, cx: &Context) -> bool {

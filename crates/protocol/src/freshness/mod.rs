@@ -29,6 +29,7 @@ mod authority;
 mod clock;
 mod keyring;
 mod neighbour_clocks;
+mod own_clock;
 mod pages;
 mod routes;
 mod seals;

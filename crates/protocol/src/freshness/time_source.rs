@@ -1,14 +1,16 @@
 //! Where an origin's stamps get their time: from time servers that it asked after the challenge came.
 //!
 //! The reading then lies between the challenge and the stamp, so no freeze, step or drift of the origin's
-//! own clocks can make it false. An origin that has no such reading abstains.
+//! own clocks can make it false. An origin that has no such reading abstains. One that has no servers
+//! states its own clock, unless it has [reason to doubt that](super::own_clock).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use patchswarm_trust::Digest;
+use patchswarm_trust::{Digest, Ledger};
 use rand::RngExt;
 
+use super::own_clock::{DRIFT_DIVISOR, OwnClock};
 use crate::context::Context;
 use crate::wire::{Message, StampReply};
 use crate::{Event, LinkId, Output, Time, TimeAnswer};
@@ -32,16 +34,14 @@ const PATIENCE_MIN: Duration = Duration::from_millis(100);
 /// The pause between queries doubles so many times while they fail.
 const BACKOFFS_MAX: u32 = 3;
 
-/// Two working clocks part by less than the time that passes, divided by this.
-const DRIFT_DIVISOR: u64 = 1000;
-
 /// The Unix times, in milliseconds, that a stamp states as its earliest and its latest.
 pub(crate) type StatedTime = [u64; 2];
 
 #[derive(Default)]
 pub(crate) struct TimeSource {
     /// With none, the machine's own clock is the time server.
-    pub(crate) servers: usize,
+    servers: usize,
+    own: OwnClock,
     /// The number of the last query, and when it left.
     last_query: Option<(u64, Time)>,
     /// When the next is due, if no challenge comes.
@@ -62,10 +62,32 @@ pub(crate) struct TimeSource {
     is_abstaining: bool,
     is_doubted: bool,
     /// While the own clock is doubted: the servers' last Unix time, and when they gave it.
-    pub(crate) better_time: Option<(u64, Time)>,
+    better_time: Option<(u64, Time)>,
 }
 
 impl TimeSource {
+    pub(crate) fn set_servers(&mut self, cx: &Context, count: usize) {
+        self.servers = count;
+        self.own.set_checked(cx, count == 0);
+    }
+
+    pub(crate) fn set_synchronised(&mut self, cx: &Context, is_synchronised: bool) {
+        self.own.set_checked(cx, is_synchronised);
+    }
+
+    /// Must come before each stamp, so that none is signed on a step that has not been noticed.
+    pub(crate) fn judge_own_clock(&mut self, cx: &mut Context, ledger: Option<&Ledger>) {
+        self.own.judge(cx, ledger);
+        if self.servers == 0 {
+            self.report_abstention(cx, self.own.doubted_since);
+        }
+    }
+
+    /// The Unix time by which channels expire, and when it held, unless it is simply the wall clock's.
+    pub(crate) fn expiry_time(&self, cx: &Context) -> Option<(u64, Time)> {
+        self.better_time.or_else(|| Some((self.own.cautious_time(cx)?, cx.now)))
+    }
+
     /// Whether challenges should wait for a query. They do not while the servers are down.
     pub(crate) fn is_worth_waiting_for(&self) -> bool {
         self.servers > 0 && self.failures == 0
@@ -73,7 +95,8 @@ impl TimeSource {
 
     /// What a stamp states that cannot wait for a query.
     pub(crate) fn without_asking(&self, cx: &Context) -> StatedTime {
-        if self.servers == 0 { [cx.wall_ms; 2] } else { [self.passed_ms, u64::MAX] }
+        let is_own_clock = self.servers == 0 && self.own.doubted_since.is_none();
+        if is_own_clock { [cx.wall_ms; 2] } else { [self.passed_ms, u64::MAX] }
     }
 
     /// When the open query runs out of time, or else the next one is due.
@@ -141,32 +164,33 @@ impl TimeSource {
                 self.failing_since.get_or_insert(cx.now);
             }
         }
-        // One lost packet is no news.
-        let is_abstaining = self.failing_since.is_some_and(|at| cx.now - at >= cx.interval);
+        self.report_abstention(cx, self.failing_since);
+        Some(told.unwrap_or(self.without_asking(cx)))
+    }
+
+    /// One lost packet is no news, nor is one late reading of a clock.
+    fn report_abstention(&mut self, cx: &mut Context, since: Option<Time>) {
+        let is_abstaining = since.is_some_and(|at| cx.now - at >= cx.interval);
         if std::mem::replace(&mut self.is_abstaining, is_abstaining) != is_abstaining {
             cx.report(Event::Abstaining { is_abstaining });
         }
-        Some(told.unwrap_or(self.without_asking(cx)))
     }
 
     /// With no majority, one answer will do if our own clocks second it: the monotonic one since the last
     /// majority, or else the wall clock. The span holds both, so it is true unless both are false alike.
+    ///
+    /// Drift widens only what the answer may be, and only so far that the span can still correct a clock.
     fn seconded(
         &self,
         cx: &Context,
         answers: &BTreeMap<usize, u64>,
         took_ms: u64,
     ) -> Option<StatedTime> {
-        let [low, high] = self.agreed.map_or([cx.wall_ms; 2], |([earliest_ms, latest_ms], at)| {
-            let passed_ms = (cx.now - at).as_millis() as u64;
-            let drift_ms = passed_ms / DRIFT_DIVISOR;
-            [
-                earliest_ms.saturating_add(passed_ms - drift_ms),
-                latest_ms.saturating_add(passed_ms + drift_ms),
-            ]
-        });
-        let fitting =
-            low.saturating_sub(took_ms + AGREEMENT_MS)..=high.saturating_add(AGREEMENT_MS);
+        let (span, at) = self.agreed.unwrap_or(([cx.wall_ms; 2], cx.now));
+        let passed_ms = (cx.now - at).as_millis() as u64;
+        let [low, high] = span.map(|ms| ms.saturating_add(passed_ms));
+        let slack_ms = AGREEMENT_MS + (passed_ms / DRIFT_DIVISOR).min(cx.skew_ms() as u64 / 2);
+        let fitting = low.saturating_sub(took_ms + slack_ms)..=high.saturating_add(slack_ms);
         let fits = || answers.values().copied().filter(|it| fitting.contains(it));
         let [earliest_ms, latest_ms] = with_error([fits().min()?, fits().max()?]);
         Some([earliest_ms.min(low), latest_ms.max(high.saturating_sub(took_ms))])
@@ -201,6 +225,7 @@ impl TimeSource {
     fn check_own_clock(&mut self, cx: &mut Context, [earliest_ms, latest_ms]: StatedTime) {
         let error_ms = cx.wall_ms.wrapping_sub(cx.wall_ms.clamp(earliest_ms, latest_ms)) as i64;
         let is_doubted = error_ms.saturating_abs() > cx.skew_ms();
+        self.own.set_checked(cx, !is_doubted);
         if std::mem::replace(&mut self.is_doubted, is_doubted) != is_doubted {
             cx.report(if is_doubted { Event::Doubted { error_ms } } else { Event::Admitted });
         }

@@ -30,6 +30,7 @@ impl Node {
         if !self.statements.lead().lets_stranger_ask(link) {
             return;
         }
+        self.mind_own_clock();
         let authority =
             self.authority.as_ref().filter(|_| !self.time_source.is_worth_waiting_for());
         let Some(authority) = authority else { return self.seals.forward(link, seal) };

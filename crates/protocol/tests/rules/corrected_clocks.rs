@@ -119,3 +119,14 @@ fn a_correction_neither_ends_a_suspension_nor_is_written_down_with_it() {
     rig.tell_time_for(24, &[(ORIGIN, [-HOUR_MS; 2])]);
     assert!(rig.link(ATTACKER));
 }
+
+#[test]
+fn while_origins_only_abstain_a_slow_clock_is_raised_to_their_lower_bound() {
+    let mut rig = correcting_player();
+    rig.tell_time_for(15, &[(ORIGIN, [FAR_MS, i64::MAX])]);
+    assert!(rig.is_refused());
+    rig.tell_time_for(25, &[(ORIGIN, [FAR_MS, i64::MAX])]);
+    assert_eq!((rig.is_refused(), corrections_s(&rig)), (false, vec![10]));
+    rig.tell_time_for(20, &[(ORIGIN, [2 * FAR_MS; 2])]);
+    assert_eq!((rig.is_refused(), corrections_s(&rig)), (false, vec![10, 20]));
+}

@@ -1,11 +1,16 @@
 //! What time an origin states: what its time servers read after the seal came, whatever its own clock and
 //! its neighbours' say.
 
+use std::time::Duration;
+
 use patchswarm_protocol::wire::{Message, Status};
 use patchswarm_protocol::{Event, Input, Role, TimeAnswer};
 use patchswarm_trust::{Digest, Stamp};
 
+use crate::channels::serving;
 use crate::clocks::FAR_MS;
+use crate::ledgers::{HOUR_MS, following};
+use crate::publishers_word::A_ROUND;
 use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig};
 
 const ASKER: Name = 9;
@@ -55,6 +60,13 @@ impl Rig {
             self.wait(INTERVAL / 100);
             self.answer_query(servers);
         }
+    }
+
+    fn let_an_hour_pass(&mut self) {
+        self.hang_up(ASKER);
+        self.pause(Duration::from_millis(HOUR_MS));
+        self.give(Input::Woke);
+        assert!(self.link(ASKER));
     }
 
     fn seal(&mut self, name: Name) {
@@ -240,6 +252,7 @@ fn an_origin_whose_servers_fail_learns_of_its_wrong_clock_from_another_and_still
     rig.serve_time_for(70, DOWN);
     let seal = |it: &Message| matches!(it, Message::Seal(_)).then(|| it.clone());
     other.now.wall_ms = rig.now.wall_ms + FAR_MS as u64;
+    other.give(Input::ClockIsSynchronised(true));
     other.say(ASKER, rig.take(ORIGIN, seal).pop().unwrap());
     let stamp = |it: &Message| matches!(it, Message::Stamp(_)).then(|| it.clone());
     let stamp = other.take(ASKER, stamp).pop().unwrap();
@@ -307,4 +320,89 @@ fn a_stranger_is_told_the_time_and_one_that_is_turned_away_still_gets_its_stamp(
     assert!(rig.link_to(11).is_none() && rig.take_stamp(11).is_some_and(|it| it.abstains()));
     rig.answer_query([Some(FAR_MS); 3]);
     assert_eq!(rig.take_stamp(10).unwrap().latest_ms, rig.now.wall_ms + FAR_MS as u64 + 10);
+}
+
+#[test]
+fn a_long_outage_of_one_server_of_two_widens_no_stamp() {
+    let mut rig = origin(2);
+    let one = [Some(0), None, None];
+    let first = rig.stated(one).unwrap();
+    rig.let_an_hour_pass();
+    rig.serve_time_for(30, one);
+    let later = rig.stated(one).or_else(|| rig.stated(one)).unwrap();
+    assert!(later[1] - later[0] <= first[1] - first[0] + 20, "{first:?} {later:?}");
+    assert_eq!(rig.stated([Some(1500), None, None]), None, "that span could correct no clock");
+}
+
+#[test]
+fn with_no_time_servers_a_step_is_not_stated_until_it_is_undone_or_vouched_for() {
+    for step_ms in [FAR_MS, -FAR_MS] {
+        let mut rig = origin(0);
+        let step = |rig: &mut Rig, ms| rig.now.wall_ms = rig.now.wall_ms.saturating_add_signed(ms);
+        step(&mut rig, step_ms);
+        assert_eq!(rig.stated(DOWN), None);
+        step(&mut rig, -step_ms);
+        assert!(rig.stated(DOWN).is_some() && rig.abstentions_reported().is_empty());
+
+        step(&mut rig, step_ms);
+        rig.give(Input::ClockIsSynchronised(false));
+        rig.wait(INTERVAL * 2);
+        assert_eq!(rig.stated(DOWN), None);
+        rig.give(Input::ClockIsSynchronised(true));
+        assert!(rig.stated(DOWN).is_some());
+        assert_eq!(rig.abstentions_reported(), [true, false]);
+    }
+}
+
+/// An origin that starts with its clock so far ahead of the date of a ledger that holds for an hour.
+fn follower(ahead_ms: i64, input: Input) -> Rig {
+    let (mut rig, _) = following(Role::Origin, HOUR_MS);
+    rig.now.wall_ms = rig.now.wall_ms.saturating_add_signed(ahead_ms);
+    rig.restart();
+    rig.give(input);
+    rig
+}
+
+/// Whether the next stamp tells the time, and whether it confirms the release, once the origin has caught up.
+fn tells_and_confirms(rig: &mut Rig) -> (bool, bool) {
+    let held = rig.settings.manifest.ledger().unwrap().clone();
+    rig.drive(A_ROUND * 2, serving(&held));
+    assert!(rig.link(ASKER));
+    rig.seal(ASKER);
+    rig.wait(INTERVAL / 4);
+    let stamp = rig.take_stamp(ASKER).unwrap();
+    rig.hang_up(ASKER);
+    let word = stamp.word.on(rig.launch.manifest.id()).unwrap();
+    (!stamp.abstains(), word.speaks_for != 0)
+}
+
+#[test]
+fn a_clock_that_nothing_vouches_for_is_stated_unless_the_ledger_speaks_against_it() {
+    let hour_ms = HOUR_MS as i64;
+    for (ahead_ms, input, expected) in [
+        (hour_ms / 2, Input::ClockIsSynchronised(false), (true, true)),
+        (2 * hour_ms, Input::ClockIsSynchronised(false), (false, true)),
+        (-hour_ms, Input::ClockIsSynchronised(false), (false, true)),
+        (2 * hour_ms, Input::TimeServers(3), (false, true)),
+        (2 * hour_ms, Input::ClockIsSynchronised(true), (true, false)),
+    ] {
+        assert_eq!(tells_and_confirms(&mut follower(ahead_ms, input)), expected, "{ahead_ms}");
+    }
+}
+
+#[test]
+fn under_a_doubted_clock_a_channel_expires_once_it_has_been_held_for_its_term() {
+    let mut rig = follower(2 * HOUR_MS as i64, Input::ClockIsSynchronised(false));
+    for expected in [(false, true), (true, false)] {
+        rig.pause(Duration::from_millis(HOUR_MS / 2));
+        rig.give(Input::Woke);
+        assert_eq!(tells_and_confirms(&mut rig), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an origin states a wrong clock that nothing contradicts")]
+fn an_origin_that_started_a_minute_ahead_states_no_time() {
+    let (tells, _) = tells_and_confirms(&mut follower(60_000, Input::ClockIsSynchronised(false)));
+    assert!(!tells, "known issue: an origin states a wrong clock that nothing contradicts");
 }

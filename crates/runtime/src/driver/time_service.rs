@@ -26,6 +26,7 @@ impl Driver {
     pub(super) fn mind_time_service(&mut self) {
         let Some(was_synchronised) = self.own_clock_is_synchronised else { return };
         let is_synchronised = self.clock.is_synchronised();
+        self.inputs.push(Input::ClockIsSynchronised(is_synchronised));
         if is_synchronised != was_synchronised {
             self.own_clock_is_synchronised = Some(is_synchronised);
             self.news.push(Report::OwnClock { is_synchronised });

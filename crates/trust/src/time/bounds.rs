@@ -87,7 +87,7 @@ impl TimeBounds {
         }
     }
 
-    fn low(self, now: i64) -> i64 {
+    pub(super) fn low(self, now: i64) -> i64 {
         self.low.offset - self.low.drift(now)
     }
 

@@ -130,6 +130,12 @@ impl OriginTimes {
         best.middle(now).filter(|_| best.width(now) <= 2 * self.skew && !self.disagree(now))
     }
 
+    /// The least offset that the true time can have, if that is all that the origins have told.
+    pub fn least_offset(&self, now: i64) -> Option<i64> {
+        let all = || self.claims.iter().map(|claim| claim.bounds);
+        all().map(|it| it.low(now)).min().filter(|_| all().all(|it| it.upper_age(now).is_none()))
+    }
+
     /// Whether two of the times that origins tell are further apart than the allowed skew.
     pub fn disagree(&self, now: i64) -> bool {
         let all = || self.claims.iter().map(|claim| claim.bounds);

@@ -1,0 +1,23 @@
+# When an origin doubts its clock
+
+**The problem.** By default an origin has no time servers, and [its clock is the time](clocks-by-true-time.md). [One that was eight days ahead](bugs/an-origins-wrong-clock-expired-a-channel.md) stopped every right player, and a step refused them all for a moment.
+Promise 5e wants wrong clocks refused, and 5f wants right ones served. An origin that is ahead beside a right player sees just what a right origin sees beside a slow player, so it needs some other sign.
+
+The options were weighed by reading, and only the last was built.
+
+| option | what speaks against it |
+| --- | --- |
+| Require time servers. | Every present deployment and the tutorial would stop. |
+| Abstain whenever the kernel calls the clock unsynchronised. | The machine that ran our tests has a right clock, and its kernel says so all the time. We cannot ask Windows or macOS at all. No default origin there would refuse any clock, which gives up 5e. |
+| Let the players outvote such a clock. | [Votes were tried](whose-word-on-the-time.md), and let liars decide. |
+| Compare with the `Date` of the channel's web server. | It would show an error of a minute. But a folder has none and a cache's is old. It remains the best next step. |
+| Abstain on a sign that the origin sees itself, unless a time service vouches for the clock. | An error that was there at the start, and lies within the ledger's term, stays unseen. |
+
+**The signs** are a step of more than `S/2` against the monotonic clock, a ledger from the future, and a channel that only this clock expires.
+A step may be a repair, so the origin believes neither the old time nor the new. A span that held both would refuse clocks outside it and be too wide to correct them.
+The doubt ends when the step is undone, a time service vouches for the clock, or drift at a thousandth could explain it.
+
+**Expiry.** If such a clock simply expired nothing, an origin would confirm a hidden withdrawal's release for ever. The ledger's date plus the time for which the origin has held it needs no wall clock, so channels expire by that.
+An origin that was running when the ledger came is late by the ledger's delivery. One that restarts is late by up to a term. Players that follow the channel still judge by their own clocks.
+
+**One test had to change.** `a_lone_origin_with_an_empty_disk_says_no_yes_once_its_channel_has_expired` gave its origin exactly the bug's inputs, an unvouched clock eight days on, and wanted the opposite answer. Its clock is now vouched for.
