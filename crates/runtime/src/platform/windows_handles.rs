@@ -46,16 +46,17 @@ pub(super) struct Opening {
     pub(super) options: u32,
 }
 
-/// `FILE_RENAME_INFORMATION`, with room for a name.
+/// `FILE_RENAME_INFORMATION`, with room for a name of `N` units.
 #[repr(C)]
-struct Renaming {
+struct Renaming<const N: usize> {
     flags: u32,
     folder: usize,
     name_len: u32,
-    name: [u16; NAME_LEN_MAX + 1],
+    name: [u16; N],
 }
 
-const _: () = assert!(offset_of!(Renaming, name) == offset_of!(FILE_RENAME_INFORMATION, FileName));
+const _: () =
+    assert!(offset_of!(Renaming<1>, name) == offset_of!(FILE_RENAME_INFORMATION, FileName));
 
 /// Follows no link. It fails on one, or else opens the link itself.
 pub(super) fn open(folder: &File, name: &OsStr, opening: Opening) -> io::Result<File> {
@@ -70,7 +71,7 @@ pub(super) fn open(folder: &File, name: &OsStr, opening: Opening) -> io::Result<
 }
 
 fn open_as(folder: &File, name: &OsStr, opening: Opening, flags: u32) -> io::Result<File> {
-    let (mut name, len) = wide(name)?;
+    let (mut name, len) = wide::<{ NAME_LEN_MAX + 1 }>(name)?;
     let name = UNICODE_STRING { Length: len, MaximumLength: len, Buffer: name.as_mut_ptr() };
     let object = OBJECT_ATTRIBUTES {
         Length: size_of::<OBJECT_ATTRIBUTES>() as u32,
@@ -101,17 +102,35 @@ fn open_as(folder: &File, name: &OsStr, opening: Opening, flags: u32) -> io::Res
 
 /// `file` is open with the right to delete it.
 pub(super) fn rename(file: &File, folder: &File, name: &OsStr, replaces: bool) -> io::Result<()> {
-    let ((name, len), folder) = (wide(name)?, folder.as_raw_handle() as usize);
-    let with = |flags| Renaming { flags, folder, name_len: len.into(), name };
+    match rename_to::<{ NAME_LEN_MAX + 1 }>(file, folder.as_raw_handle() as usize, name, replaces) {
+        // MS-FSCC, FileRenameInformation: over a network the folder's handle must be zero, and the name a whole path.
+        Err(error) if error.raw_os_error() == Some(ERROR_INVALID_PARAMETER as i32) => {
+            let mut path = Vec::from_iter(path_of(folder)?.join(name).as_os_str().encode_wide());
+            // The kernel spells `\\?\` as `\??\`.
+            path[1] = b'?'.into();
+            rename_to::<PATH_LEN_MAX>(file, 0, &OsString::from_wide(&path), replaces)
+        }
+        renamed => renamed,
+    }
+}
+
+fn rename_to<const N: usize>(
+    file: &File,
+    folder: usize,
+    name: &OsStr,
+    replaces: bool,
+) -> io::Result<()> {
+    let (name, len) = wide::<N>(name)?;
     let flags = if replaces { FILE_RENAME_REPLACE_IF_EXISTS } else { 0 };
+    let mut renaming = Renaming { flags, folder, name_len: len.into(), name };
     // SAFETY: both classes take this structure. The older reads only the first byte of the flags.
     unsafe {
-        set(file, FileRenameInformation, &with(flags)).or_else(|error| {
+        set(file, FileRenameInformation, &renaming).or_else(|error| {
             if !replaces {
                 return Err(error);
             }
             // This replaces even a file that somebody is reading, but FAT and older systems lack it.
-            let renaming = with(flags | FILE_RENAME_POSIX_SEMANTICS);
+            renaming.flags |= FILE_RENAME_POSIX_SEMANTICS;
             set(file, FileRenameInformationEx, &renaming).or(Err(error))
         })
     }
@@ -190,10 +209,10 @@ unsafe fn set<T>(file: &File, class: FILE_INFORMATION_CLASS, value: &T) -> io::R
     check(unsafe { NtSetInformationFile(file.as_raw_handle(), &mut outcome, value, len, class) })
 }
 
-/// With its length in bytes.
-fn wide(name: &OsStr) -> io::Result<([u16; NAME_LEN_MAX + 1], u16)> {
-    let (units, mut wide): (Vec<_>, _) = (name.encode_wide().collect(), [0; NAME_LEN_MAX + 1]);
-    let room = wide[..NAME_LEN_MAX].get_mut(..units.len()).ok_or(ErrorKind::InvalidFilename)?;
+/// A name of fewer than `N` units, with its length in bytes.
+fn wide<const N: usize>(name: &OsStr) -> io::Result<([u16; N], u16)> {
+    let (units, mut wide): (Vec<_>, _) = (name.encode_wide().collect(), [0; N]);
+    let room = wide[..N - 1].get_mut(..units.len()).ok_or(ErrorKind::InvalidFilename)?;
     room.copy_from_slice(&units);
     Ok((wide, 2 * units.len() as u16))
 }

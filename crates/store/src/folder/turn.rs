@@ -95,7 +95,11 @@ impl Draft {
 
     fn write(&self, bytes: &[u8]) -> io::Result<()> {
         // `prune` may have deleted the file's folder meanwhile.
-        fs::create_dir_all(&self.swaps)?;
+        match fs::create_dir_all(&self.swaps) {
+            // Another writer has deleted it just after the system found it there. The next step starts over.
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            made => made?,
+        }
         modes::copy_from_parent(&self.swaps);
         self.delete_old_drafts();
         for folder in [self.home(), self.home().join(&self.id)] {
@@ -162,6 +166,7 @@ fn revoke(folder: &Path) {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+    use std::sync::atomic::{AtomicBool, Ordering};
 
     use super::*;
 
@@ -182,6 +187,23 @@ mod tests {
         assert!(!swap(&path, b"late", compare_and_pause).unwrap());
         assert_eq!(fs::read(&path).unwrap(), b"hotfix");
         assert_eq!(files::children(folder.path()).unwrap(), [path]);
+    }
+
+    #[test]
+    fn a_swap_succeeds_while_other_writers_make_and_delete_the_folder_of_drafts() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, swaps) = (folder.path().join("rules"), folder.path().join(SWAPS));
+        let is_over = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(Ordering::Relaxed) {
+                    fs::create_dir(&swaps).and_then(|()| fs::remove_dir(&swaps)).ok();
+                }
+            });
+            let swapped = (0..300).try_for_each(|_| swap(&path, b"", || Ok(false)).map(drop));
+            is_over.store(true, Ordering::Relaxed);
+            swapped.unwrap();
+        });
     }
 
     #[test]
