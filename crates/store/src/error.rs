@@ -19,7 +19,8 @@ pub enum Error {
     #[error("{} has a mistake: {reason}", path.display())]
     Settings { path: PathBuf, reason: String },
     #[error(
-        "{} is not a store that `patchswarm init` has made; mount it, or correct its path in the settings",
+        "{} is not a store that `patchswarm init` has made; mount it, or correct `store` or \
+         `records` in the settings",
         .0.display()
     )]
     NoFolder(PathBuf),

@@ -10,6 +10,7 @@
 //!
 //! A **stop** is a withdrawn release, or a key that is revoked or has handed the game over.
 
+mod body;
 mod builds;
 mod channel;
 mod channel_file;

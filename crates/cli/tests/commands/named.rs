@@ -771,10 +771,13 @@ fn wrong_settings_keys_and_names_change_nothing() {
     let (push, ledger) = (game.push_line("1.0", "live"), game.read("ledger"));
     let settings = String::from_utf8(game.launch.read("patchswarm.toml")).unwrap();
     let stranger = patchswarm_trust::Identity::from_bytes(&[7; 32]).id().to_string();
+    let bare = patchswarm_store::Address::Folder(game.launch.path("bare"));
+    patchswarm_store::Store::create(&bare, &Default::default()).unwrap();
     for (from, to, code, advice) in [
         ("open =", "opne =", 2, "unknown field `opne`"),
         ("\"www\"", "\"ww\"", 1, "correct `store`"),
-        ("\"www\"", "\"pub\"", 5, "has no ledger"),
+        ("\"www\"", "\"pub\"", 1, "is not a store"),
+        ("\"www\"", "\"bare\"", 5, "has no ledger"),
         (&game.pin, &stranger, 5, "another game"),
         ("/www\"", "/moved\"", 5, "patchswarm repair"),
     ] {

@@ -5,13 +5,14 @@ mod entries;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::body::{Body, SignedKeys};
 use super::builds::Builds;
 use super::dates::EarlierDates;
 use super::entries::Entries;
 use super::error::LedgerError;
 use super::history::{ChangeId, History};
 use super::keys::{Amnesty, KeyRole, Keys};
-use super::signed::{Body, Ledger, SignedKeys};
+use super::signed::Ledger;
 use super::table::{Branches, Side};
 use crate::{Game, Identity, Manifest, PatchId, PeerId, Statement};
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
+use super::body::Body;
 use super::channel::{ChannelState, Imported, LastRollback};
 use super::entries::{Entries, OpenPush};
 use super::error::{LISTED_MAX, LedgerError};
@@ -14,7 +15,6 @@ use super::history::{ChangeId, History};
 use super::past::Past;
 use super::reader::Reader;
 use super::releases::{ReleaseEntry, Releases, WayBack};
-use super::signed::Body;
 use super::table::Table;
 use crate::{PatchId, PeerId, Statement};
 

@@ -1,20 +1,18 @@
 //! A ledger's bytes and signatures, and the order of two ledgers.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::builds::Builds;
+use super::body::Body;
 use super::channel::ChannelState;
-use super::dates::EarlierDates;
-use super::entries::{Entries, OpenPush, Servers};
+use super::entries::{OpenPush, Servers};
 use super::error::LedgerError;
 use super::first_format;
-use super::history::{ChangeId, History};
-use super::keys::{KeyRole, Keys, Provenance};
+use super::history::ChangeId;
+use super::keys::{KeyRole, Keys};
 use super::reader::{Reader, append};
 use super::releases::KeptRelease;
 use crate::domain::{Derive, GamePart, Message};
@@ -83,29 +81,6 @@ struct Checked {
     file: Bytes,
     /// The length of the label, the body and the signature. A renewal follows them.
     signed_len: usize,
-}
-
-#[derive(Clone, Debug)]
-pub(super) struct Body {
-    pub(super) game: Game,
-    pub(super) keys: SignedKeys,
-    pub(super) change: ChangeId,
-    pub(super) history: History,
-    pub(super) withdrawals: BTreeMap<PatchId, Statement>,
-    pub(super) withdrawn_builds: Builds,
-    pub(super) entries: Entries,
-    pub(super) earlier_dates: EarlierDates,
-    pub(super) signer: PeerId,
-    pub(super) signed_ms: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct SignedKeys {
-    pub(super) keys: Keys,
-    /// Rises with each change of the keys, so that a granted key cannot bring earlier ones back.
-    pub(super) version: u64,
-    pub(super) set_by: ChangeId,
-    signature: Signature,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -464,80 +439,8 @@ impl Ledger {
 }
 
 impl Body {
-    fn read(reader: &mut Reader) -> Result<Self, LedgerError> {
-        let (game, mut keys): (_, SignedKeys) = reader.value()?;
-        keys.keys.provenance = reader.value()?;
-        let (change, history) = (reader.value()?, History::read(reader)?);
-        let ((withdrawals, withdrawn_builds), entries) = (reader.value()?, Entries::read(reader)?);
-        let (earlier_dates, signer, signed_ms) = reader.value()?;
-        Ok(Self {
-            game,
-            keys,
-            change,
-            history,
-            withdrawals,
-            withdrawn_builds,
-            entries,
-            earlier_dates,
-            signer,
-            signed_ms,
-        })
-    }
-
-    fn write(&self, file: &mut Vec<u8>) {
-        append(file, &(&self.game, &self.keys, &self.keys.keys.provenance));
-        append(file, &(self.change, &self.history, &self.withdrawals, &self.withdrawn_builds));
-        self.entries.write(file);
-        append(file, &(&self.earlier_dates, self.signer, self.signed_ms));
-    }
-
     fn len_max(&self) -> usize {
         if self.signer == self.game.owner() { Ledger::LEN_MAX } else { Ledger::GRANTED_LEN_MAX }
-    }
-
-    fn allows(&self, key: PeerId, role: KeyRole) -> bool {
-        key == self.game.owner()
-            || (self.keys.keys.with_role(role).any(|it| it == key) && !self.game.has_retired(key))
-    }
-
-    fn check(&self) -> Result<(), LedgerError> {
-        if !self.allows(self.signer, KeyRole::Push) {
-            return Err(LedgerError::NoRight);
-        }
-        let is_plain = |statement: &Statement| statement.withdrawal_reason().is_some();
-        if !self.withdrawals.values().all(is_plain) || self.history.contains(&self.change) {
-            return Err(LedgerError::Malformed);
-        }
-        self.keys.keys.check()?;
-        self.earlier_dates.check()?;
-        self.entries.check()
-    }
-}
-
-impl SignedKeys {
-    pub(super) fn sign(
-        game: &Game,
-        keys: Keys,
-        version: u64,
-        set_by: ChangeId,
-        owner: &Identity,
-    ) -> Self {
-        let unsigned = Self { keys, version, set_by, signature: Signature([0; 64]) };
-        Self { signature: owner.sign(&unsigned.message(game)), ..unsigned }
-    }
-
-    pub(super) fn is_signed(&self, game: &Game) -> bool {
-        game.owner().verify(&self.message(game), &self.signature).is_ok()
-    }
-
-    /// The message covers the handovers too, so that nobody can strip one off or put one before them.
-    /// An empty provenance adds nothing to it, so a granted key can carry over keys that were signed in the first format.
-    fn message(&self, game: &Game) -> Message {
-        let first = (game, &self.keys, self.version, self.set_by);
-        match self.keys.provenance == Provenance::default() {
-            true => Message::game(GamePart::Keys, &first),
-            false => Message::game(GamePart::Keys, &(first, &self.keys.provenance)),
-        }
     }
 }
 
