@@ -146,6 +146,9 @@ fn serve(disk: &Disk, options: &Options, pace: &Pace, session: &Session) -> Resu
     let mut swarm = Swarm::new(peer, Download::folder(disk), session, pace.clone());
     (swarm.lingers, swarm.ask_for, swarm.remember) = (true, Duration::ZERO, &remember);
     swarm.clearance()?;
+    let Some(objects) = shared_objects::sound(disk, release.manifest(), &objects, pace)? else {
+        return Ok(Shared::NothingForNow);
+    };
     swarm.note_ready();
     swarm.serve(&objects)?;
     let mut served = Ok(());

@@ -66,10 +66,15 @@ impl Known {
             || self.on_disk.as_ref().is_some_and(|it| it.has_unrecorded_files)
     }
 
+    pub(super) fn is_outdated(&self) -> bool {
+        let is_behind = self.latest.zip(self.release()).is_some_and(|(latest, own)| latest != own);
+        let lacks_parts = self.is_playable() && self.ready_release().is_none();
+        is_behind || lacks_parts || self.withdrawal().is_some()
+    }
+
     /// The state of a game for which nothing runs.
     pub(super) fn state(&self) -> State {
         let (playable, withdrawal) = (self.is_playable(), self.withdrawal());
-        let is_behind = self.latest.zip(self.release()).is_some_and(|(latest, own)| latest != own);
         let damage = self.installed().and_then(|it| match it.condition {
             Condition::Changed => Some("the game's files have changed; an update restores them"),
             Condition::HalfUpdated => Some("an update was cut short; the next one finishes it"),
@@ -78,27 +83,31 @@ impl Known {
             }
             Condition::Ready => None,
         });
-        let lacks_parts = playable && self.ready_release().is_none();
         State {
             state: match (self.has_read_the_disk(), playable) {
                 (false, _) => Activity::Checking,
                 (true, false) => Activity::Idle,
                 (true, true) => Activity::Ready,
             },
-            fraction: f64::from(playable && !lacks_parts),
+            fraction: f64::from(self.ready_release().is_some()),
             version: self.installed().map(|it| it.version.clone()),
             playable,
-            outdated: is_behind || lacks_parts || withdrawal.is_some(),
-            message: withdrawal
-                .map(|it| format!("this version is withdrawn: {it}"))
-                .or(damage.map(Into::into)),
+            outdated: self.is_outdated(),
+            message: withdrawal.or(damage.map(Into::into)),
             ..State::default()
         }
     }
 
-    fn withdrawal(&self) -> Option<&str> {
-        let heard = self.withdrawal.as_ref().filter(|it| Some(it.0) == self.release());
-        heard.map(|it| &*it.1).or_else(|| self.on_disk.as_ref()?.withdrawal.as_deref())
+    /// The message for a `release` that is known to be withdrawn.
+    pub(super) fn withdrawal_of(&self, release: PatchId) -> Option<String> {
+        let heard = self.withdrawal.as_ref().filter(|it| it.0 == release).map(|it| &it.1);
+        let on_disk = self.on_disk.as_ref().filter(|_| self.release() == Some(release));
+        let reason = heard.or_else(|| on_disk?.withdrawal.as_ref())?;
+        Some(format!("this version is withdrawn: {reason}"))
+    }
+
+    fn withdrawal(&self) -> Option<String> {
+        self.withdrawal_of(self.release()?)
     }
 
     fn installed(&self) -> Option<&Installed> {

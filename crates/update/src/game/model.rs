@@ -57,8 +57,6 @@ struct Update {
     is_fetched: bool,
     /// It does not fit as a whole. An install needs less room, since it deletes the download as it goes.
     lacks_room: bool,
-    /// The present run has begun to change the game, or has called it playable. A fetch cannot take its place.
-    is_committed: bool,
 }
 
 /// What a cancel is about to do.
@@ -68,8 +66,20 @@ struct Cancel {
     ahead: Vec<Manifest>,
 }
 
+/// What a run has done to the game, as the installer has told it.
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// Nothing, unless it was half updated. Until the next stage, a fetch can take the run's place.
+    Untouched,
+    /// It has been allowed its first change, which the disk may not show yet.
+    Changing,
+    /// It has called the game playable, and adds the later parts.
+    Playable,
+}
+
 struct Run {
     task: Task,
+    stage: Stage,
     controls: Controls,
     /// The release that it works on.
     release: Option<patchswarm_trust::PatchId>,
@@ -94,8 +104,8 @@ pub(super) struct Model {
     /// The fraction and the message with which the last update has failed.
     failure: Option<(f64, String)>,
     run: Option<Run>,
-    /// How many runs have begun that may change the game.
-    changes_begun: u64,
+    /// Counts whatever makes a reading of the disk that is under way out of date.
+    spell: u64,
     last_call: CallId,
 }
 
@@ -136,13 +146,18 @@ impl Model {
     pub(super) fn set_channel(&mut self, url: PathBuf) {
         if url != self.settings.url {
             (self.settings.url, self.known.latest) = (url, None);
-            self.update.iter_mut().for_each(|it| it.is_fetched = false);
+            if let Some(update) = &mut self.update {
+                update.is_fetched = false;
+                // No cancel of another channel's download is meant for a pre-load.
+                update.ahead.retain(|it| !is_a_pre_load(it));
+            }
             self.sharer.wake();
         }
     }
 
     /// Takes the worker's own reading of the disk.
     pub(super) fn note_disk(&mut self, on_disk: OnDisk) {
+        self.spell += 1;
         if self.known.note_disk(on_disk) {
             self.sharer.wake();
         }
@@ -152,19 +167,31 @@ impl Model {
 
     /// `None` while our own run may be changing the game. A reading of the disk counts if this was the same before it.
     pub(super) fn quiet_spell(&self) -> Option<u64> {
-        let is_quiet = self.run.as_ref().is_none_or(|it| matches!(it.task, Task::Share { .. }));
-        is_quiet.then_some(self.changes_begun)
+        (self.stage() != Stage::Changing).then_some(self.spell)
     }
 
-    /// Takes a reading that began in that `spell`. Another process may have changed the game.
-    pub(super) fn note_disk_in(&mut self, spell: u64, on_disk: OnDisk) {
-        if self.quiet_spell() == Some(spell) {
+    /// Takes a reading that began in that `spell`. Says whether it counts.
+    pub(super) fn note_disk_in(&mut self, spell: u64, on_disk: OnDisk) -> bool {
+        let counts = self.quiet_spell() == Some(spell);
+        if counts {
             let release = on_disk.installed.as_ref().map(|it| it.release);
-            if release != self.known.release() {
+            let is_updating = |it: &Run| matches!(it.task, Task::Update { .. });
+            // Another process has changed the game, and may have seen a later channel.
+            if release != self.known.release() && !self.run.as_ref().is_some_and(is_updating) {
                 self.known.latest.take_if(|it| Some(*it) != release);
             }
             self.note_disk(on_disk);
         }
+        counts
+    }
+
+    fn stage(&self) -> Stage {
+        self.run.as_ref().map_or(Stage::Untouched, |it| it.stage)
+    }
+
+    /// Whether the game must be left as it is.
+    fn is_in_play(&self) -> bool {
+        self.settings.is_playing && (self.known.can_be_running() || self.stage() == Stage::Playable)
     }
 
     /// The most disk for what is kept to be shared.
@@ -175,28 +202,31 @@ impl Model {
     /// Begins the task that is wanted, or else says how long to wait before asking again.
     pub(super) fn begin(&mut self) -> Result<(Task, Controls), Duration> {
         let (task, controls) = (self.wanted(), Controls::default());
-        match (&task, self.sharer.rest_left()) {
-            (Task::Share { .. }, Some(rest)) => return Err(rest),
-            (Task::Share { .. }, None) => {}
-            _ => self.changes_begun += 1,
+        if let (Task::Share { .. }, Some(rest)) = (&task, self.sharer.rest_left()) {
+            return Err(rest);
         }
-        let (release, is_winding_up) = (None, false);
-        self.run =
-            Some(Run { task: task.clone(), controls: controls.clone(), release, is_winding_up });
+        let (stage, release, is_winding_up) = (Stage::Untouched, None, false);
+        self.run = Some(Run {
+            task: task.clone(),
+            stage,
+            controls: controls.clone(),
+            release,
+            is_winding_up,
+        });
         self.steer();
         Ok((task, controls))
     }
 
     fn wanted(&self) -> Task {
         let url = self.settings.url.clone();
-        let holds_back = self.settings.is_playing && self.known.can_be_running();
+        let holds_back = self.is_in_play() && self.stage() == Stage::Untouched;
         match &self.update {
             _ if self.cancel.is_some() => Task::Cancel,
             _ if self.is_closing => Task::Close,
             Some(it) if !(it.is_fetched && holds_back) => Task::Update {
                 url,
                 is_full: it.is_full,
-                fetch_only: holds_back && !it.is_committed,
+                fetch_only: holds_back,
                 allow_older: it.allow_older,
             },
             _ => Task::Share { url, disk_max: self.disk_max() },
@@ -233,9 +263,16 @@ impl Model {
 
     /// Takes a report of the present run.
     pub(super) fn observe(&mut self, report: Report) {
+        let is_in_play = self.is_in_play();
         let Some(run) = &mut self.run else { return };
         let is_sharing = matches!(run.task, Task::Share { .. });
         match &report {
+            // The installer asks by this, and a stop is the refusal.
+            Report::Changing if is_in_play || run.controls.is_stopped() => {
+                return run.controls.stop();
+            }
+            Report::Changing => (run.stage, self.spell) = (Stage::Changing, self.spell + 1),
+            Report::Playable { .. } => (run.stage, self.spell) = (Stage::Playable, self.spell + 1),
             // A run that is stopped may be of the channel that the launcher has left.
             Report::Release { release, .. } if !run.controls.is_stopped() => {
                 (run.release, self.known.latest) = (Some(*release), Some(*release));
@@ -253,10 +290,14 @@ impl Model {
         let update = self.update.as_mut().filter(|_| !run.is_winding_up && self.cancel.is_none());
         let is_done = update.is_some_and(|update| update.observe(&report, run));
         run.is_winding_up |= is_done;
+        let release = run.release;
         self.events.push_report(report);
         // The launcher must not wait for the run's end, or for a look at the disk.
         if let Some(Update { calls, gauge, .. }) = self.update.take_if(|_| is_done) {
-            self.events.push_state(gauge.state(false));
+            // A half updated game is finished even if its release is withdrawn.
+            let message = release.and_then(|it| self.known.withdrawal_of(it));
+            let outdated = message.is_some();
+            self.events.push_state(State { outdated, message, ..gauge.state(false) });
             self.end(calls, Ok(()));
         }
     }
@@ -280,7 +321,6 @@ impl Model {
         let only_fetches = matches!(run.task, Task::Update { fetch_only: true, .. });
         let is_its_own = !run.is_winding_up && self.cancel.is_none();
         let Some(update) = self.update.as_mut().filter(|_| is_its_own) else { return Vec::new() };
-        update.is_committed = false;
         match result {
             // Another task is wanted.
             _ if run.controls.is_stopped() => {}
@@ -299,9 +339,9 @@ impl Model {
                 let message = |it: &Error| runtime::without_password(&it.to_string());
                 self.failure =
                     result.as_ref().err().map(|it| (gauge.state(false).fraction, message(it)));
-                // A pre-load is for a later day.
-                let is_open = |it: &Manifest| Release::new(it.clone()).is_ok();
-                ahead.retain(|it| result.is_ok() && Some(it.id()) != run.release && is_open(it));
+                ahead.retain(|it| {
+                    result.is_ok() && Some(it.id()) != run.release && !is_a_pre_load(it)
+                });
                 self.end(calls, result);
                 return ahead;
             }
@@ -366,9 +406,9 @@ impl Model {
                     false => "the update is downloaded, and is installed once the game is closed",
                 };
                 let (state, message) = (Activity::Waiting, Some(message.into()));
-                State { state, message, ..update.gauge.state(true) }
+                State { state, message, ..self.state_of(update, true) }
             }
-            (Some(update), _) => update.gauge.state(is_paused),
+            (Some(update), _) => self.state_of(update, is_paused),
             _ if self.run.as_ref().is_some_and(|it| it.is_winding_up) => {
                 self.events.last_state().unwrap_or_default()
             }
@@ -379,6 +419,17 @@ impl Model {
             (None, None) => self.sharer.shown_in(self.known.state(), is_paused),
         }
     }
+
+    /// The gauge knows only what the update has reported.
+    fn state_of(&self, update: &Update, is_paused: bool) -> State {
+        let state = update.gauge.state(is_paused);
+        State { outdated: state.outdated || self.known.is_outdated(), ..state }
+    }
+}
+
+/// Such a download is for a later day.
+fn is_a_pre_load(release: &Manifest) -> bool {
+    Release::new(release.clone()).is_err()
 }
 
 impl Update {
@@ -394,13 +445,12 @@ impl Update {
             (Task::Share { .. }, _) => return false,
             // The launcher has asked for another channel or a full check since.
             (_, Report::Saved { .. }) if !is_wanted => return false,
-            (Task::Update { fetch_only: true, .. }, Report::Release { manifest, .. }) => {
+            (Task::Update { fetch_only: true, .. }, Report::Release { manifest, .. })
+                if is_wanted || !is_a_pre_load(manifest) =>
+            {
                 self.ahead.retain(|it| it.id() != manifest.id());
                 self.ahead.push(Manifest::clone(manifest));
             }
-            // The run ends before its first change.
-            (_, Report::Changing) if !is_wanted => return false,
-            (_, Report::Playable { .. } | Report::Changing) => self.is_committed |= is_wanted,
             _ => {}
         }
         self.gauge.observe(report, &run.controls);

@@ -164,7 +164,7 @@ impl Core {
         sharing::trim(&self.options.path, ready, bytes_max)
     }
 
-    /// Answers the launcher's checks. Between them it notices what other processes do to the game.
+    /// Answers the launcher's checks. Between them it notices what becomes of the game, also during an update.
     fn watch(self: &Arc<Self>, mut seen: Option<SystemTime>) {
         let mut look_at = Instant::now() + LOOK_EVERY;
         loop {
@@ -180,8 +180,10 @@ impl Core {
             let changed_at = self.notes_changed_at();
             if let Some(spell) = spell.filter(|_| is_due || changed_at != seen) {
                 let on_disk = self.on_disk();
-                self.change(|model| model.note_disk_in(spell, on_disk));
-                (seen, look_at) = (changed_at, now + LOOK_EVERY.max(LOOKING_PARTS * now.elapsed()));
+                let pause = LOOK_EVERY.max(LOOKING_PARTS * now.elapsed());
+                if self.change(|model| model.note_disk_in(spell, on_disk)) {
+                    (seen, look_at) = (changed_at, now + pause);
+                }
             }
             if !calls.is_empty() {
                 self.check(calls, url);

@@ -68,7 +68,7 @@ pub(super) fn announce(
     }
     let place = install.wishes.fetched_from.clone().or(commit.to.manifest.take().map(|it| it.0));
     commit.to.manifest = Some((place.unwrap_or(WebPlace::NOWHERE), install.manifest().to_bytes()));
-    if !commit.only_adds() {
+    if install.record.state.half_done().is_none() && commit.extended().is_none() {
         (install.pace.tell)(Report::Changing);
         // A launcher that has just started the game has stopped the update.
         if install.pace.controls.is_stopped() {

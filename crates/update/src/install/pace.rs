@@ -42,8 +42,8 @@ pub enum Report {
     /// The install has been checked. `from` names the build whose delta is used, if any is. If the
     /// result turns out wrong, as when a file is changed meanwhile, another plan follows.
     Planned { from: Option<String>, download_bytes: u64, disk_bytes: u64, in_place: Vec<String> },
-    /// The game's files are about to change, so it must not be started until it is playable or saved. A stop that has
-    /// come by the time that this is told leaves the game as it is.
+    /// The game is about to be half updated, so it must not be started until it is playable or saved. A stop that has
+    /// come by the time that this is told leaves the game as it is. It is not told of a game that is half updated already.
     Changing,
     /// The file at a listed path may be the player's own, so it has been moved here and not deleted.
     SetAside {

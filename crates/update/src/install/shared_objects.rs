@@ -7,12 +7,14 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use patchswarm_runtime::PARTIAL;
+use patchswarm_runtime::files::FileContext;
 use patchswarm_trust::{Manifest, PatchId};
 use rand::seq::SliceRandom;
 
 use super::disk::Disk;
 use super::download::{Download, NOTE, delete, files_held, unreserved};
-use super::reading::metadata;
+use super::pace::Pace;
+use super::reading::{metadata, read_from};
 use super::record::Record;
 use crate::{Error, Release};
 
@@ -73,6 +75,32 @@ pub(crate) fn of(disk: &Disk, release: &Release) -> Result<Option<Download>, Err
     let overlap = |payload: &usize| release.chain(*payload).intersection(&held).count();
     let payload = (0..release.index().payloads.len()).rev().max_by_key(overlap).unwrap_or(0);
     Ok((!held.is_empty()).then(|| Download::new(manifest, payload, Vec::from_iter(held))))
+}
+
+/// The `objects` that match their hashes, since a peer would download the others again. It deletes those, unless they
+/// were fetched ahead.
+pub(crate) fn sound(
+    disk: &Disk,
+    manifest: &Manifest,
+    objects: &Download,
+    pace: &Pace,
+) -> Result<Option<Download>, Error> {
+    let (spare, mut sound, mut bytes) = (unreserved(disk)?, Vec::new(), Vec::new());
+    for (&generation, &object) in objects.generations.iter().zip(&objects.objects) {
+        pace.go_on()?;
+        let path = Download::path_of(disk, object);
+        let place = disk.place(&path);
+        bytes.resize(object.len as usize, 0);
+        if metadata(&path)?.is_some_and(|it| it.len() == u64::from(object.len))
+            && read_from(&place, 0, &mut bytes).to("read", &place)?
+            && manifest.matches(generation, &bytes)
+        {
+            sound.push(generation);
+        } else if spare.contains(&path) {
+            disk.remove_own(&path)?;
+        }
+    }
+    Ok((!sound.is_empty()).then(|| Download::new(manifest, objects.payload, sound)))
 }
 
 fn is_partial(path: &Path) -> bool {

@@ -1,5 +1,6 @@
 //! The library's `Game`, against real servers and real players.
 
+mod changing;
 mod closed_swarm;
 mod kills;
 mod playing;

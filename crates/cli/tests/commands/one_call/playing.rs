@@ -9,7 +9,7 @@ use super::{Launcher, Studio, Web};
 use crate::harness::MIB;
 
 /// Version 1.0 has the parts `base` and `maps`.
-fn with_parts() -> Studio {
+pub(super) fn with_parts() -> Studio {
     let studio = Studio::open();
     let line = studio.game.push_line("1.0", "live");
     studio

@@ -179,3 +179,16 @@ fn nothing_is_trimmed_of_a_half_updated_games_download() {
     std::thread::sleep(std::time::Duration::from_secs(1));
     assert!(before > 0 && objects() == before);
 }
+
+#[test]
+fn a_kept_object_that_has_rotted_is_deleted_and_not_downloaded_again() {
+    let (studio, _origin) = installed(ROOMY, 8);
+    let folders =
+        fs::read_dir(studio.game.launch.path("game/.patchswarm/download/objects")).unwrap();
+    let objects = folders.flatten().filter_map(|it| fs::read_dir(it.path()).ok()).flatten();
+    let object = objects.flatten().max_by_key(|it| it.metadata().unwrap().len()).unwrap().path();
+    let (kept, len) = (studio.kept_bytes(), fs::read(&object).unwrap().len());
+    fs::write(&object, vec![7; len]).unwrap();
+    reopen(&studio, ROOMY).expect(Activity::Sharing);
+    assert_eq!(studio.kept_bytes(), kept - len);
+}
