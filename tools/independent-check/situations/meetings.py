@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import tempfile
 import time
 from pathlib import Path
 from typing import Any
@@ -191,7 +192,8 @@ def an_outage_of_the_store_and_a_reboot() -> None:
 @situation
 def an_accounts_machines_after_wipes() -> None:
     login, services = Login(Path("keys.json")), "--service http://127.0.0.1:7300 http://127.0.0.1:7301"
-    game = Game(f"--records records {services} --login-keys keys.json --login-issuer {ISSUER} --login-audience {AUDIENCE}")
+    records = tempfile.TemporaryDirectory()  # The web serves all of the working folder.
+    game = Game(f"--records {records.name} {services} --login-keys keys.json --login-issuer {ISSUER} --login-audience {AUDIENCE}")
     Path("token").write_text(login.token("player"))
     for number in game.origins:
         shutil.copytree(f"origin-{number}", f"backup-{number}")
