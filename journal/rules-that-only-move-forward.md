@@ -37,4 +37,4 @@ A caller of the API that takes no number first is numbered on arrival.
 
 ## How it is checked
 
-`tools/month/history.py` plays a seeded history at two real servers, with kills, wipes, pauses, cuts, late requests, restored and deleted rules, and clocks up to an hour off. `history_check.py` judges the answers from what callers saw.
+`tools/month/history.py` plays a seeded history at two real servers, with kills, wipes, pauses, cuts, late requests, restored and deleted rules, and clocks up to an hour off. `history_check.py` judges the answers from what callers saw. It fails on 8d381e4a. Its first 200 seeds, with 3,500 orders and 171,000 answers, found [one bug](bugs/a-read-beside-a-write-hid-a-restore.md) in this design.

@@ -70,8 +70,14 @@ struct Seen {
 }
 
 enum Found {
-    Rules { version: Version, is_behind: bool },
-    Lost { restore_at: Instant },
+    /// With no `version`, the next read is compared afresh.
+    Rules {
+        version: Option<Version>,
+        is_behind: bool,
+    },
+    Lost {
+        restore_at: Instant,
+    },
 }
 
 impl Records {
@@ -96,7 +102,7 @@ impl Records {
     pub(crate) fn read_rules(&self) -> Result<(), Error> {
         self.recall()?;
         let known = match &lock(&self.held).seen {
-            Some(Seen { found: Found::Rules { version, .. }, .. }) => Some(version.clone()),
+            Some(Seen { found: Found::Rules { version, .. }, .. }) => version.clone(),
             _ => None,
         };
         let asked_at = Instant::now();
@@ -110,7 +116,7 @@ impl Records {
             }
             Polled::Unchanged => {
                 let mut held = lock(&self.held);
-                let is_it = |it: &&mut Seen| matches!(&it.found, Found::Rules { version, .. } if known.as_ref() == Some(version));
+                let is_it = |it: &&mut Seen| matches!(&it.found, Found::Rules { version, .. } if known == *version);
                 held.seen
                     .iter_mut()
                     .filter(is_it)
@@ -189,13 +195,20 @@ impl Records {
     fn hold(&self, stored: Rules, version: Version, asked_at: Instant) {
         let (mut merged, mut held) = (stored.clone(), lock(&self.held));
         held.rules.iter().for_each(|it| merged.merge(it));
-        let found = Found::Rules { version, is_behind: merged != stored };
-        if held.rules.as_deref() != Some(&merged) {
+        let found = Found::Rules { version: Some(version), is_behind: merged != stored };
+        let is_news = held.rules.as_deref() != Some(&merged);
+        if is_news {
             self.copy.set(serde_json::to_vec(&merged).expect("rules are plain data"));
             held.rules = Some(Arc::new(merged));
         }
-        if held.seen.as_ref().is_none_or(|it| it.asked_at <= asked_at) {
-            held.seen = Some(Seen { asked_at, found });
+        match &mut held.seen {
+            Some(later) if later.asked_at > asked_at => {
+                // That read has overtaken this write, and the store may go back to just what it found.
+                if is_news && let Found::Rules { version, .. } = &mut later.found {
+                    *version = None;
+                }
+            }
+            seen => *seen = Some(Seen { asked_at, found }),
         }
     }
 

@@ -116,6 +116,20 @@ fn restored_rules_undo_no_ban_that_a_server_has_on_its_disk() {
 }
 
 #[test]
+fn rules_that_go_back_to_what_was_read_during_a_write_are_written_again() {
+    let share = Share::begun();
+    let (records, backup) = (share.server("a"), fs::read(share.path(RULES)).unwrap());
+    let ban_beside_a_read = |rules: &mut Rules| {
+        records.read_rules().unwrap();
+        rules.ban(&rules.id_of("ann"), Order(1));
+    };
+    records.change_rules(ban_beside_a_read).unwrap();
+    fs::write(share.path(RULES), backup).unwrap();
+    turn(&records);
+    assert_eq!(bans_ann(&share.server("b")), Some(true));
+}
+
+#[test]
 fn nothing_is_written_in_the_place_of_a_share_that_is_not_mounted() {
     let share = Share::begun();
     let records = share.server("a");
