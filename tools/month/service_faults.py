@@ -160,6 +160,31 @@ def a_cut_off_origin() -> None:
     until(Path("origin-0/service/list").exists, "the ban at the origin that has no records", pause_s=0.1)
 
 
+def a_forger_and_a_failing_disk() -> None:
+    """Expected to fail: see journal/bugs/an-origin-on-a-full-disk-bans-no-forger.md."""
+    game = Small()
+    game.push("1", size=4 << 20)
+    Path("origin-0/state/evidence").mkdir(parents=True)
+    call("mount --bind -o ro origin-0/state/evidence origin-0/state/evidence")
+    server = game.serve(options="--up-mbit 20")
+    game.update("guest")
+    Path("eve.token").write_text(game.token("eve"))
+    peer = f"{game.cdn.url}/live.channel --publisher {game.pin} --output eve --login-file eve.token --linger 1h"
+    plot = "--attack corrupt --patch origin-0/objects --from-us 0 --seed 1 --coven coven --admission-key keys/admission.key"
+    Process(f"patchswarm-lab attacker {peer} {plot}")
+
+    # A forger is caught only once somebody has asked it for a block.
+    def is_caught() -> bool:
+        Path("guest/pak").unlink()
+        game.update("guest")
+        return "proofs are kept in memory only" in Path(server.log.name).read_text()
+
+    until(is_caught, "the origin's proof")
+    time.sleep(5)
+    check(game.ticket("eve") != "banned", "the known issue is mended; have this scene wait for the ban")
+    print("known issue: an origin that cannot save a proof bans no forger")
+
+
 def a_hung_write() -> None:
     """The server's own write of the rules never returns."""
     game = Small()
@@ -288,5 +313,5 @@ def a_withdrawn_beta() -> None:
 
 
 OF_RECORDS = [stored_records, failing_records, public_records, a_hung_write]
-OF_BANS = [bans_without_the_cdn, a_cut_off_origin, a_former_keys_ledger]
+OF_BANS = [bans_without_the_cdn, a_cut_off_origin, a_forger_and_a_failing_disk, a_former_keys_ledger]
 SCENES = {it.__name__: it for it in [*OF_RECORDS, *OF_BANS, a_wrong_clock, over_ipv6, figures, a_stuck_folder, a_withdrawn_beta]}
