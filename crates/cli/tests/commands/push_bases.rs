@@ -67,7 +67,7 @@ fn with_no_channel_called_live_a_new_one_builds_only_on_what_all_have() {
 fn the_players_first_release_lists_no_object_of_a_beta_and_has_its_patterns() {
     let game = on_a_cdn();
     push(&game, ("0.9", "beta"), "as", "--executable 0.pak");
-    assert_eq!(push(&game, ("1.0", "live"), "aa", "")["base_bytes"], 0);
+    assert_eq!(base_of(&push(&game, ("1.0", "live"), "aa", "")), &Value::Null);
     game.update("live").expect_success();
     let metadata = game.launch.path("game/0.pak").metadata().unwrap();
     assert_eq!(patchswarm_runtime::files::is_executable(&metadata), Some(true));
