@@ -70,7 +70,6 @@ pub(crate) struct Neighbour {
     /// The name that its handshake gave.
     pub(crate) alpn: Vec<u8>,
     pub(crate) dialled: bool,
-    pub(crate) by_udp: bool,
     /// As in [`Address::home`](crate::Address::home), by its own word.
     pub(crate) home: Option<u32>,
     /// Cancelled when the link has closed.
@@ -153,12 +152,17 @@ impl Host {
     /// Whether any link by UDP that leaves the home's network answers its probes, if we have one.
     pub(crate) fn is_answered_by_udp(&self) -> Option<bool> {
         let neighbours = self.neighbours();
-        let by_udp =
-            neighbours.iter().filter(|&(&link, it)| Line::of(link) == Line::Internet && it.by_udp);
-        let mut answers = by_udp.filter_map(|(&link, _)| {
-            self.pacer_of(link).channel(link).map(|it| !it.is_unanswered())
-        });
+        let by_udp = |&&link: &&u64| Line::of(link) == Line::Internet && !self.goes_by_tcp(link);
+        let mut answers = neighbours
+            .keys()
+            .filter(by_udp)
+            .filter_map(|&link| self.pacer_of(link).channel(link).map(|it| !it.is_unanswered()));
         Some(answers.next()? || answers.any(|it| it))
+    }
+
+    /// By its present route, since a link can move.
+    pub(crate) fn goes_by_tcp(&self, link: u64) -> bool {
+        self.pacer_of(link).path(link).is_some_and(|it| it.is_tcp())
     }
 
     /// Taken before a pacer's lock, if both are.

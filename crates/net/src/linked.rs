@@ -93,14 +93,7 @@ pub(crate) fn open(
     }
     neighbours.insert(
         link,
-        Neighbour {
-            peer,
-            alpn,
-            dialled,
-            by_udp: !path.is_tcp(),
-            home: None,
-            closed: CancellationToken::new(),
-        },
+        Neighbour { peer, alpn, dialled, home: None, closed: CancellationToken::new() },
     );
     drop((pacer, neighbours));
     if !dialled {
@@ -164,7 +157,7 @@ async fn charge_if_silent(host: &Host, link: u64, extras: &mut Option<&Extras>) 
     pending().await
 }
 
-/// Counts the link as a sign that UDP works, except while it is mute. A handshake is no such sign,
+/// Counts the link as a sign that UDP works, except while it is mute or has moved to TCP. A handshake is no such sign,
 /// since a firewall may pass only those. The link is looked at until it has been heard, and again
 /// whenever it gets `in_trouble`, since a firewall can come on at any time, or our outside port change.
 async fn judge_udp(
@@ -174,11 +167,13 @@ async fn judge_udp(
     in_trouble: &Notify,
 ) -> Infallible {
     let (mut direct, mut has_doubted) = (None, false);
+    let mut wants_tcp = host.pacer_of(link).wants_tcp();
     sleep(FIRST_LOOK).await;
     loop {
         let look = |channel: &Channel| (channel.hearing(), channel.is_unanswered());
-        let seen = host.pacer_of(link).channel(link).map(look);
-        let counts = !matches!(seen, Some((Hearing::Mute, _) | (_, true)));
+        let by_tcp = host.goes_by_tcp(link);
+        let seen = host.pacer_of(link).channel(link).map(look).filter(|_| !by_tcp);
+        let counts = !by_tcp && !matches!(seen, Some((Hearing::Mute, _) | (_, true)));
         direct = counts.then(|| direct.unwrap_or_else(|| host.nat.count_direct_link()));
         if seen == Some((Hearing::Heard, true)) {
             host.nat.on_silence(path.udp_address());
@@ -187,9 +182,14 @@ async fn judge_udp(
             }
         } else if seen == Some((Hearing::Heard, false)) {
             host.nat.on_udp_worked(peer);
-            in_trouble.notified().await;
-            has_doubted = true;
-            host.nat.moves.doubt();
+            tokio::select! {
+                biased;
+                () = in_trouble.notified() => {
+                    has_doubted = true;
+                    host.nat.moves.doubt();
+                }
+                true = async { wants_tcp.wait_for(|&it| it).await.is_ok() } => {}
+            }
         }
         sleep(MUTE_AFTER).await;
     }

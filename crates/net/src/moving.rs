@@ -20,6 +20,10 @@ pub(crate) async fn watch(host: Arc<Host>) {
         if std::mem::replace(&mut known, found) != known {
             tracing::debug!(?known, "this machine's addresses have changed");
             host.transport.clients.reopen_all();
+            // A VPN leaves the old address in place, and drops what is sent from it. A server answers from the one that was called.
+            if !host.config.is_origin() && !host.config.is_seeder() {
+                host.pacer().unpin_all();
+            }
             host.lines.places().for_each(|it| it.pacer().ping_all());
             host.nat.moves.doubt();
             host.nat.ask_origins_soon();

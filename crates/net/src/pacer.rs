@@ -366,6 +366,11 @@ impl Pacer {
         }
     }
 
+    /// See [`Route::unpin`].
+    pub(crate) fn unpin_all(&mut self) {
+        self.links.values_mut().for_each(|it| it.route.unpin());
+    }
+
     pub(crate) fn set_share(&mut self, link: u64, share: f64) {
         if self.links.contains_key(&link) {
             self.scheduler.set_share(link, share);

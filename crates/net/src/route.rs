@@ -52,6 +52,13 @@ impl Route {
         *self = Self::new(proven);
     }
 
+    /// Sends from whichever of our addresses the system chooses, from now on.
+    pub(crate) fn unpin(&mut self) {
+        if let Path::Udp { remote, local: Some(_) } = *self.path {
+            self.move_to(Path::udp(remote));
+        }
+    }
+
     /// Returns whether the link has moved.
     pub(crate) fn on_response(&mut self, token: u64) -> bool {
         let answered = self.doubted.take_if(|(_, asked, _)| *asked == token);
@@ -77,6 +84,14 @@ mod tests {
         assert!(!route.on_response(own) && *route.path() == at(1));
         assert!(route.on_response(victims) && *route.path() == at(4));
         assert!(route.on_packet(&at(1), now).is_some(), "it can move back");
+    }
+
+    #[test]
+    fn an_unpinned_link_keeps_its_neighbour_and_leaves_the_choice_of_our_address_to_the_system() {
+        let (remote, local) = (([192, 0, 2, 1], 1).into(), Some([10, 0, 0, 2].into()));
+        let mut route = Route::new(Path::Udp { remote, local });
+        route.unpin();
+        assert_eq!(*route.path(), at(1));
     }
 
     #[test]

@@ -2,6 +2,9 @@
 //!
 //! A policer, a firewall that passes a trickle and a very lossy radio look alike from here. So TCP is
 //! simply tried, with the links' own blocks, and kept only if the host then receives much more.
+//!
+//! A line that recovers during the race looks like a win for TCP. So the links that have stayed on UDP go on
+//! being measured, and the race ends once they carry much more than they did.
 
 use crate::PACKET;
 
@@ -22,6 +25,9 @@ const OPENING_MAX: f64 = 8.0;
 const RACE_MAX: (f64, f64) = (1.5, 16.0);
 /// It keeps the links for so many seconds, unless it brings less than UDP did for the second figure.
 const TCP_FOR: (f64, f64) = (600.0, 10.0);
+/// Meanwhile UDP's ceiling is raised by this factor after each second without loss, up to so many times what it was.
+/// Loss puts it back, for the last figure's seconds.
+const PROBE: (f64, f64, f64) = (1.5, 8.0, 4.0);
 /// Seconds from a lost race to the next. They grow by the second figure, up to the third.
 const PAUSE: (f64, f64, f64) = (10.0, 4.0, 600.0);
 
@@ -43,6 +49,7 @@ pub struct Brought {
 pub struct Race {
     span: Span,
     state: State,
+    probe: Probe,
     races_lost: i32,
     not_before: f64,
 }
@@ -56,6 +63,17 @@ struct Span {
     round_trips: f64,
     /// Packets that have met no queue, less those that have met one.
     unqueued: i32,
+}
+
+/// What UDP has brought since TCP won, or since that was last looked at.
+#[derive(Debug, Default)]
+struct Probe {
+    since: f64,
+    bytes: f64,
+    missed: f64,
+    /// How often the ceiling has been raised, and when it may next be.
+    raises: i32,
+    not_before: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -116,7 +134,10 @@ impl Race {
     /// What UDP can carry, while links have gone by TCP for that reason.
     pub fn udp_ceiling(&self) -> Option<f64> {
         match self.state {
-            State::Racing { before, .. } | State::Won { before, .. } => Some(before.udp),
+            State::Racing { before, .. } => Some(before.udp),
+            State::Won { before, .. } => {
+                Some(before.udp * PROBE.0.powi(self.probe.raises).min(PROBE.1))
+            }
             _ => None,
         }
     }
@@ -140,7 +161,7 @@ impl Race {
         }
         self.span = Span { since: now, ..Span::default() };
         let rates = Rates { udp: bytes.udp / length, tcp: bytes.tcp / length };
-        let is_lossy = missed >= LOSSY.1.max(LOSSY.0 * (bytes.udp / PACKET + missed));
+        let is_lossy = is_lossy(bytes.udp, missed);
         self.state = match self.state {
             State::Clear | State::Lossy { .. } if !is_lossy => State::Clear,
             State::Clear => State::Lossy { since, udp: rates.udp },
@@ -155,7 +176,7 @@ impl Race {
             }
             // One span may hold what a loss had kept back in the one before.
             State::Racing { before, leads: true, .. } if rates.beats(before) => {
-                self.races_lost = 0;
+                (self.races_lost, self.probe) = (0, Probe { since: now, ..Probe::default() });
                 State::Won { before, until: now + TCP_FOR.0, led_at: now }
             }
             State::Racing { before, until, .. } if now < until || rates.beats(before) => {
@@ -169,10 +190,34 @@ impl Race {
             }
             State::Won { before, until, led_at } => {
                 let led_at = if rates.udp + rates.tcp > before.udp { now } else { led_at };
-                let stays = now < until.min(led_at + TCP_FOR.1);
+                let clean_rate = self.probe.count(now, bytes.udp, missed);
+                let has_recovered = clean_rate.is_some_and(|it| it > GAIN * GAIN * before.udp);
+                let stays = now < until.min(led_at + TCP_FOR.1) && !has_recovered;
                 if stays { State::Won { before, until, led_at } } else { State::Clear }
             }
         };
+    }
+}
+
+fn is_lossy(bytes: f64, missed: f64) -> bool {
+    missed >= LOSSY.1.max(LOSSY.0 * (bytes / PACKET + missed))
+}
+
+impl Probe {
+    /// Adds a span. Returns UDP's rate, if that ends a second or more in which it has lost little.
+    fn count(&mut self, now: f64, bytes: f64, missed: f64) -> Option<f64> {
+        (self.bytes, self.missed) = (self.bytes + bytes, self.missed + missed);
+        let Self { since, bytes, missed, .. } = *self;
+        if now - since < 1.0 || bytes / PACKET + missed < SPAN.2 {
+            return None;
+        }
+        (self.since, self.bytes, self.missed) = (now, 0.0, 0.0);
+        if is_lossy(bytes, missed) {
+            (self.raises, self.not_before) = (0, now + PROBE.2);
+            return None;
+        }
+        self.raises += i32::from(now >= self.not_before);
+        Some(bytes / (now - since))
     }
 }
 
@@ -217,6 +262,37 @@ mod tests {
     fn a_line_that_is_no_better_by_tcp_is_tried_ever_more_rarely() {
         let (began, on_tcp) = races((20.0, 22.0), 0.15, 0.0);
         assert!(began.len() == 4 && on_tcp < 10, "{began:?}, {on_tcp} s");
+    }
+
+    /// The seconds spent on TCP in a minute, beside neighbours that stay on UDP and send all that they may.
+    /// UDP passes 3 Mbit/s `until_s`, and then 50.
+    fn seconds_on_tcp(until_s: f64) -> usize {
+        let mut race = Race::default();
+        let step = |step: &u32| {
+            let now = f64::from(*step) / 10.0;
+            race.on_moved(now, 0.04);
+            let sent = race.udp_ceiling().map_or(625_000.0, |it| it / 10.0);
+            let bytes = sent.min(if now < until_s { 37_500.0 } else { 625_000.0 });
+            let missed = ((sent - bytes) / PACKET) as usize;
+            race.received(Brought {
+                by_tcp: false,
+                bytes: bytes as usize,
+                missed,
+                round_trip: 0.04,
+            });
+            let by_tcp = if race.wants_tcp() { 60_000 } else { 0 };
+            race.received(Brought { by_tcp: true, bytes: by_tcp, missed: 0, round_trip: 0.04 });
+            race.waited(0.0);
+            race.advance(now);
+            race.wants_tcp()
+        };
+        (1..600).filter(step).count() / 10
+    }
+
+    #[test]
+    fn a_won_race_ends_soon_after_udp_has_recovered_and_not_before() {
+        assert!((4..=14).contains(&seconds_on_tcp(5.0)));
+        assert!(seconds_on_tcp(60.0) >= 58);
     }
 
     #[test]

@@ -209,3 +209,33 @@ async fn the_same_limits_again_keep_what_is_known_of_a_slower_uplink() {
     sender.network.set_limits(Some(LIMIT), None);
     assert!(sender.network.uplink_speed() < LIMIT);
 }
+
+#[tokio::test]
+async fn a_link_that_has_moved_to_tcp_is_no_sign_that_udp_works() {
+    let router = Router::new(Duration::from_millis(20));
+    let Some(mut internet) = Internet::routed(router) else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (mut player, _player_power) = internet.start(3, Nat::None, member(3)).await;
+    drop_incoming_udp(&internet, "limit rate over 170/second burst 16 packets");
+    player.network.dial(origin.network.id(), at_origin());
+    let (link, theirs) = (player.linked().await, origin.linked().await);
+    (0..400).for_each(|_| origin.network.send(theirs, Lane::Bulk, pattern(16_000)));
+    while is_direct(&player, link) {
+        player.frame().await;
+    }
+    drop_incoming_udp(&internet, "");
+    let doubted = async {
+        while !player.network.doubts_udp() {
+            origin.network.send(theirs, Lane::Bulk, pattern(64_000));
+            timeout(Duration::from_millis(100), async {
+                loop {
+                    player.frame().await;
+                }
+            })
+            .await
+            .ok();
+        }
+    };
+    timeout(Duration::from_secs(40), doubted).await.expect("it still trusts UDP");
+    assert!(!is_direct(&player, link));
+}
