@@ -136,6 +136,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [Three small savings](three-small-savings.md): profiles of a source and a waiting player, a wider prefetch, and two trials that were dropped.
 - [Modelling the full launch](modelling-the-full-launch.md)
 - [The swarm outlives a release](the-swarm-outlives-a-release.md)
+- [Evidence across a change of release](evidence-across-releases.md)
 - [Hotfixes in the lab](hotfixes-in-the-lab.md): what one costs in mid-launch, and what the random family found.
 - [Following a channel on real processes](following-a-channel.md): one node under several peers, what a lingering update may do, and the delta back
 

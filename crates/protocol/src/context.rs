@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use patchswarm_trust::{Identity, Manifest, PeerId, Register};
+use patchswarm_trust::{Date, Identity, Manifest, PeerId, Register};
 
 use crate::conduct::Conduct;
 use crate::random::Streams;
@@ -38,10 +38,14 @@ pub(crate) struct Context {
     pub(crate) now: Time,
     /// When timers or messages last came so late that the machine can have had no time to spare.
     pub(crate) starved_at: Option<Time>,
+    /// Keys have stopped coming.
+    pub(crate) lacks_keys: bool,
     /// The system's clock, with no correction.
     pub(crate) wall_ms: u64,
     /// What a peer that was refused adds to that for the protocol.
     pub(crate) correction_ms: i64,
+    /// That of a later ledger which we have checked, and which our keeper has not taken.
+    pub(crate) later_date: Option<Date>,
     pub(crate) record_us: u64,
     pub(crate) rng: Streams,
     pub(crate) outputs: VecDeque<Output>,
@@ -76,8 +80,10 @@ impl Context {
             downlink_limit: None,
             now: now.monotonic,
             starved_at: None,
+            lacks_keys: false,
             wall_ms: now.wall_ms,
             correction_ms: 0,
+            later_date: None,
             record_us: now.record_us,
             rng: Streams::new(settings.seed),
             outputs: VecDeque::from([Output::Event(up)]),
@@ -143,6 +149,12 @@ impl Context {
     pub(crate) fn keeps_directory(&self) -> bool {
         self.role == Role::Origin
             || (self.role == Role::Seeder && self.manifest.seeders().is_some())
+    }
+
+    /// The date for our blocks. Neighbours drop those that are dated long before their ledger, or in an amnesty.
+    pub(crate) fn date(&self) -> Option<Date> {
+        let own = self.manifest.date()?;
+        Some(self.later_date.filter(|later| later.0 > own.0).unwrap_or(own))
     }
 
     /// Of the whole catalogue.

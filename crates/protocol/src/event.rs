@@ -183,6 +183,8 @@ pub enum Unjudged {
     Rotted,
     /// There was no room to keep it.
     OverQuota,
+    /// Nobody in reach has its release any more, and nor do we want it.
+    Unserved,
 }
 
 /// Conduct that costs a link for a while. None of it leaves a proof, so none of it expels.

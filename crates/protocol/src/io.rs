@@ -126,6 +126,8 @@ pub enum Input {
     LetGo(PatchId),
     /// Once every release is withdrawn, keep the links for so long in case another comes. Until this comes that is no time.
     AwaitSuccessor(Duration),
+    /// Another of this process's nodes has convicted a peer in the same game.
+    SharedProof(Box<patchswarm_trust::Proof>),
     /// Answers [`Output::ReviewProofs`]: the proofs against these peers are deleted.
     ProofsVoided(Vec<PeerId>),
     /// What to do about a wrong clock from now on. Until this comes it is [`ClockPolicy::Strict`].

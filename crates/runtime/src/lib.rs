@@ -72,6 +72,7 @@ mod report;
 mod seeder_list;
 pub mod service;
 mod service_error;
+mod shared_proofs;
 mod stall;
 mod start;
 mod state;
@@ -122,6 +123,7 @@ pub use peer::Peer;
 pub use read_place::{glance_at, read_place};
 pub use report::{Ending, Report, Status, Tell, serialize_path};
 pub use seeder_list::{read_seeder_list, seeder_list_location};
+pub use shared_proofs::SharedProofs;
 pub use stall::Stall;
 pub use state::{
     amended_manifest, claim_state, holds_unlisted_proof, keep_lot, lot_in, move_records,

@@ -47,6 +47,8 @@ pub struct Options {
     pub host: Option<Host>,
     /// For a server with a state folder for each release: the folder for the proofs that hold for all of a game's.
     pub proofs_in: Option<PathBuf>,
+    /// The same for all who have that folder, so that each learns at once of the others' convictions.
+    pub shared_proofs: Option<crate::shared_proofs::SharedProofs>,
     /// For an origin: its server has been given a later release of the same game too. Players are told so.
     pub is_replaced: bool,
     /// For a server: what holds the game's ledger for all the process's peers. An origin that is given none trusts its
@@ -182,6 +184,7 @@ impl Options {
             listen: None,
             host: None,
             proofs_in: None,
+            shared_proofs: None,
             is_replaced: false,
             keeper: None,
             needs_confirmation: false,

@@ -16,7 +16,7 @@ use crate::clock::Clock;
 use crate::driver::{Driver, Links, OpenedNode, Timer};
 use crate::opened::{Build, OpenedRelease, Reply};
 use crate::patch::{
-    Attempt, Clear, Custody, Download, Found, GiveUp, ObjectDownload, Selected, Source,
+    Attempt, Clear, Custody, Download, Found, Gathered, GiveUp, ObjectDownload, Selected, Source,
 };
 use crate::record::Record;
 use crate::report::Reports;
@@ -210,6 +210,7 @@ fn open(
     ensure_unexpired(&options, clock.read().now.wall_ms)?;
     let (identity, ticket) = credentials(&options, &state, (&controls, &reports))?;
     // The journals take their room on the disk before the patch does.
+    let gathered = swarms.as_ref().map(|it| it.gathered_in(options.manifest.swarm()));
     let mut place = match swarms.map(|it| it.enter(options.manifest.swarm())) {
         Some(Entry::Guest(node)) => Place::In(node),
         Some(Entry::Founder(inbox)) => {
@@ -223,7 +224,7 @@ fn open(
         is_confirmed.set(cleared.as_ref().is_some_and(Cleared::is_confirmed));
         Ok(cleared)
     };
-    let opened = open_patch(&options, &identity, &state, stopped, &clear)?;
+    let opened = open_patch(&options, &identity, (&state, gathered), stopped, &clear)?;
     let Some((custody, stored, found)) = opened else { return Ok(None) };
     let must_ask = options.needs_confirmation && matches!(found, Found::Output(_));
     if must_ask && !is_confirmed.get() && clear()?.is_none() {
@@ -303,6 +304,8 @@ fn open_node(
     let evidence = state.evidence()?;
     let floods = evidence.recover()?;
     let (journal, memos) = state.memos()?;
+    let dated = [evidence.dated_culprits()?, evidence.late().culprits_by_age()?];
+    let [convicted, convicted_late] = dated.each_ref().map(|it| it.iter().map(|it| it.0).collect());
     let settings = Settings {
         manifest: Arc::new(options.manifest.clone()),
         identity: identity.clone(),
@@ -310,8 +313,8 @@ fn open_node(
         ticket: ticket.clone(),
         selection: None,
         stored: Stored::Unknown,
-        convicted: evidence.culprits()?,
-        convicted_late: evidence.late().culprits_by_age()?,
+        convicted,
+        convicted_late,
         memos,
         contacts: Vec::new(),
         register: Default::default(),
@@ -323,7 +326,7 @@ fn open_node(
         chain_len: CHAIN_LEN_MAX,
         seed: rand::random(),
     };
-    let kept = Kept { evidence, floods, memos: journal };
+    let kept = Kept { evidence, dated, floods, memos: journal };
     Ok(Place::Own(Box::new(OpenedNode { settings, kept, clock, record, inbox })))
 }
 
@@ -407,7 +410,7 @@ fn give_name_back(options: &Options, state: &Arc<State>, stopped: GiveUp) -> Res
     let Part::Player { output, repair: false, .. } = &options.part else { return Ok(()) };
     if Download::awaits_its_name(options.place(output), &options.manifest)?
         && let Some((Custody::Download(download), ..)) =
-            open_patch(options, &state.identity()?, state, stopped, &|| Ok(None))?
+            open_patch(options, &state.identity()?, (state, None), stopped, &|| Ok(None))?
     {
         download.put_back()?;
     }
@@ -438,7 +441,7 @@ fn credentials(
 fn open_patch(
     options: &Options,
     identity: &Identity,
-    state: &Arc<State>,
+    (state, gathered): (&Arc<State>, Option<Arc<Gathered>>),
     stopped: GiveUp,
     clear: Clear,
 ) -> Result<Option<(Custody, Stored, Found)>, Error> {
@@ -446,7 +449,7 @@ fn open_patch(
     let (output, repair) = match &options.part {
         Part::Player { output, repair, .. } => (output, *repair),
         Part::Origin { path, repair, .. } | Part::Seeder { path, repair } => {
-            let source = Source::open(path, *repair, manifest, identity, state, stopped)?;
+            let source = Source::open(path, *repair, manifest, identity, state, gathered, stopped)?;
             return Ok(source.map(|(source, stored)| {
                 (Custody::Source(source.into()), stored, Found::Leftovers)
             }));

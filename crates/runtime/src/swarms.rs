@@ -5,12 +5,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak};
 
-use patchswarm_trust::{Manifest, PatchId};
+use patchswarm_trust::{Manifest, Object, PatchId};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use crate::opened::OpenedRelease;
+use crate::patch::Gathered;
 use crate::{Controls, Report};
 
 /// A player holds the manifests of so many releases that it does not fetch: both sides of a rollout.
@@ -39,6 +40,8 @@ pub(crate) struct Player {
 struct State {
     /// The way to each swarm's node.
     nodes: BTreeMap<PatchId, UnboundedSender<Call>>,
+    /// The blocks that each swarm's releases have gathered.
+    gathered: BTreeMap<PatchId, Weak<Gathered>>,
     preferred: Vec<PatchId>,
     companions: Vec<Manifest>,
     /// Of the releases that a player's node has held.
@@ -50,6 +53,8 @@ pub(crate) enum Call {
     Join(Box<OpenedRelease>),
     /// See [`Swarms::hold`].
     Hold(Box<Manifest>),
+    /// See [`Swarms::unfinished_objects`].
+    NameUnfinished(std::sync::mpsc::Sender<Vec<Object>>),
     Close,
 }
 
@@ -109,6 +114,17 @@ impl Swarms {
         self.state().withdrawals.get(&release).cloned()
     }
 
+    /// The objects whose files a running node still needs, for the verdicts on their blocks. Blocks for a moment.
+    pub fn unfinished_objects(&self) -> Vec<Object> {
+        let (reply, replies) = std::sync::mpsc::channel();
+        for node in self.state().nodes.values() {
+            // A node that has ended needs none.
+            node.send(Call::NameUnfinished(reply.clone())).ok();
+        }
+        drop(reply);
+        replies.into_iter().flatten().collect()
+    }
+
     /// Has every node [leave](Controls::leave), and blocks until it has.
     pub fn close(&self) {
         let state = self.state();
@@ -137,6 +153,14 @@ impl Swarms {
         state.nodes.insert(swarm, node);
         let tenure = Tenure { swarms: self.clone(), swarm, has_ended: false.into() };
         Entry::Founder(Inbox { calls, tenure: Arc::new(tenure) })
+    }
+
+    pub(crate) fn gathered_in(&self, swarm: PatchId) -> Arc<Gathered> {
+        let all = &mut self.state().gathered;
+        all.retain(|_, it| it.strong_count() > 0);
+        let gathered = all.get(&swarm).and_then(Weak::upgrade).unwrap_or_default();
+        all.insert(swarm, Arc::downgrade(&gathered));
+        gathered
     }
 
     pub(crate) fn player(&self) -> Option<&Player> {

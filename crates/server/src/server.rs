@@ -51,6 +51,7 @@ pub(crate) struct Server<'a> {
     pub(crate) config: &'a Config<'a>,
     pub(crate) key: Option<Identity>,
     pub(crate) state: PathBuf,
+    shared_proofs: patchswarm_runtime::SharedProofs,
     /// Stopping these ends the server. They pass on the owner's orders.
     pub(crate) controls: Controls,
     owner: &'a Controls,
@@ -111,6 +112,7 @@ impl<'a> Server<'a> {
             config,
             key,
             state,
+            shared_proofs: Default::default(),
             controls,
             owner,
             monitor: config.monitor.clone(),
@@ -221,6 +223,7 @@ impl<'a> Server<'a> {
     /// Completes a release's options, and gives it a place on the dashboard.
     pub(crate) fn watch(&self, options: &mut Options) {
         options.proofs_in = Some(self.state.clone());
+        options.shared_proofs = Some(self.shared_proofs.clone());
         self.monitor.watch(options);
     }
 

@@ -546,6 +546,10 @@ impl Supply for Swarm<'_> {
         if self.has_asked { Ok(()) } else { self.ask(Act::Keep, Duration::ZERO).map(drop) }
     }
 
+    fn unfinished(&self) -> Vec<patchswarm_trust::Object> {
+        self.session.swarms.unfinished_objects()
+    }
+
     fn carry_on(&mut self, kept: &[u32]) {
         self.step_aside().ok();
         self.kept = kept.into();

@@ -323,3 +323,52 @@ fn revoking_an_origins_key_voids_the_proofs_that_its_thief_could_have_made() {
     expect_version(&game, &mut update(&game, "cheat", ""), "cheat", "1");
     assert_eq!(proofs_in(&game, "origin/state"), 0);
 }
+
+/// The two releases have other terms, and so a node each.
+#[test]
+fn a_culprit_that_is_expelled_in_one_of_an_origins_swarms_is_shut_out_of_the_other() {
+    let (game, mut origin) = launched();
+    game.succeed("push v2 --to live --version 3 --key-interval 600ms");
+    origin.expect("started");
+    game.succeed("identity --state cheat.state");
+    let cheat: Identity = files::read_key(&game.launch.path("cheat.state/identity.key")).unwrap();
+    let manifest = load_manifest(&game.launch.path("www/live.channel"), None).unwrap();
+    let bytes = game.launch.read(&format!("origin/objects/{}", manifest.object(0).unwrap().path()));
+    let witness = update_line(&game, "witness", "--linger 1h");
+    keep_proof_for((manifest, &bytes, "keys"), &game.launch, &cheat, "witness.state");
+    let _witness = game.start(&witness);
+    origin.expect("expelled");
+
+    game.succeed("rollback live");
+    let mut cheat = update(&game, "cheat", "");
+    let end = cheat.wait_until(|it| it["event"] == "turned_away" || it["event"] == "saved");
+    assert_eq!(end.unwrap()["event"], "turned_away");
+}
+
+/// More objects are unfinished than a player keeps open, so their blocks are lost if their files are deleted.
+#[test]
+fn a_promotion_costs_no_block_its_verdict() {
+    let (game, mut origin) = launched();
+    let mut bytes = vec![0_u8; 8 * MIB];
+    rand::rngs::StdRng::seed_from_u64(2).fill(&mut bytes[..]);
+    game.launch.write("v1/pak", bytes);
+    game.launch.write("v2/pak", "small");
+    game.succeed(
+        "push v1 --to live --version 3 --key-interval 10s --block-size 1KiB --no-base --force",
+    );
+    game.succeed(
+        "push v2 --to beta --version 4 --key-interval 10s --block-size 1KiB --no-base --force",
+    );
+    origin.expect("started");
+    let mut player = update(&game, "game", "--linger 1h --down-mbit 3");
+    player.wait_until(|it| it["unchecked_bytes"].as_u64() > Some(2 * MIB as u64)).unwrap();
+    game.succeed("promote 4 --to live");
+    assert_eq!(player.expect("saved")["version"], "4");
+
+    let arrivals = |it: &Value| it["arrivals"].as_array().unwrap().len();
+    let verdicts = || recorded(&game, "game", "check").iter().map(arrivals).sum::<usize>();
+    while verdicts() < recorded(&game, "game", "recv").len() {
+        assert_eq!(recorded(&game, "game", "drop").first(), None);
+        player.expect("progress");
+    }
+}

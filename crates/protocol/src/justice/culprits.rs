@@ -209,7 +209,7 @@ impl Culprits {
             self.lost.remove(peer);
             self.unlisted += usize::from(self.listed.remove(peer) && self.proven.contains(peer));
         }
-        let free = Vec::from_iter(known.into_iter().filter(|it| !self.knows_key(it)));
+        let mut free = Vec::from_iter(known.into_iter().filter(|it| !self.knows_key(it)));
         for peer in &free {
             self.end_wait(peer);
             self.reprieved.remove(peer);
@@ -217,6 +217,16 @@ impl Culprits {
             self.toggle_in_sum(peer);
             // A later suspension begins a new wait for its proof.
             cx.outputs.extend(self.noted.take(peer).map(|it| Output::Remember(Memo::Proven(it))));
+        }
+        // A log can be younger than a proof that it lists. We know that no proof will come, and need not wait for one.
+        for &peer in voided {
+            if self.is_suspended(&peer) {
+                self.end_wait(&peer);
+                self.reprieved.insert(peer);
+                self.noted.insert(peer);
+                cx.outputs.push_back(Output::Remember(Memo::Reprieved(peer)));
+                free.push(peer);
+            }
         }
         free
     }

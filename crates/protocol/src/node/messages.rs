@@ -271,7 +271,10 @@ impl Node {
             self.billing.signing.received(cx, link, neighbour);
         }
         // No lasting proof could be made of it. Honest senders have yet to hear of a ledger that has only just come.
-        if !cx.manifest.takes_block(block.signature.date, cx.corrected_ms()) {
+        // Nothing convicts an origin, so its dates do not matter.
+        if neighbour.role != Role::Origin
+            && !cx.manifest.takes_block(block.signature.date, cx.corrected_ms())
+        {
             self.inventory.forget_requested(block.generation, 0);
             let is_excused = self.timers.ledger.is_some_and(|at| cx.now - at < cx.interval * 2);
             return match asked {

@@ -5,14 +5,14 @@ use patchswarm_trust::{AuditId, Page, PeerId, Review, SignedHeader};
 
 use super::Node;
 use crate::justice::FailedBlock;
-use crate::store::{BackedUp, Done, Haste, Judgement, Leftover, Source};
+use crate::store::{BackedUp, Done, Haste, Judgement, Leftover, Outcome, Source};
 use crate::transfer::Consequence;
 use crate::wire::Message;
 use crate::{Fault, LinkId, Output, Role, Verdict};
 
 impl Node {
-    pub(super) fn on_outcome(&mut self, done: Done) {
-        let serving = self.is_serving();
+    pub(super) fn on_outcome(&mut self, outcome: Outcome) {
+        let (done, serving) = (self.cx.take_back(outcome), self.is_serving());
         let Self { cx, gate, inventory, .. } = self;
         match done {
             Done::Received { arrival, held } => {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use patchswarm_trust::{Catalogue, Manifest, PatchId, Ticket};
+use patchswarm_trust::{Catalogue, Manifest, Object, PatchId, Ticket};
 
 use super::Node;
 use crate::reach::Own;
@@ -63,6 +63,27 @@ impl Node {
     /// Whether the object with this number is on the disk, and has matched its hash in this run.
     pub fn is_whole(&self, number: u32) -> bool {
         self.inventory.is_verified(number)
+    }
+
+    /// The objects in whose files blocks lie that may await a verdict. Deleting one could free a polluter.
+    pub fn unfinished_objects(&self) -> Vec<Object> {
+        self.inventory
+            .unfinished()
+            .into_iter()
+            .filter_map(|it| self.cx.manifest.object(it))
+            .collect()
+    }
+
+    /// Whether blocks of a release that we no longer fetch have yet to be judged, or their evidence to travel.
+    /// That takes the release's files, and a place among those that we hold.
+    pub fn is_judging(&self, release: PatchId) -> bool {
+        let Some(numbering) = self.catalogue().numbering(release) else { return false };
+        !self.is_withdrawn()
+            && (self
+                .inventory
+                .unwanted_and_unfinished()
+                .any(|it| numbering.generation(it).is_some())
+                || self.evidence.has_lately_witnessed(&self.cx))
     }
 
     /// [`Self::progress`], with the verified bytes of all that one release lists.

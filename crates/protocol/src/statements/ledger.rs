@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use patchswarm_trust::{
-    ChannelState, Ledger, LedgerHead, LedgerMark, Manifest, Memory, PatchId, Relation, Word,
+    ChannelState, Date, Ledger, LedgerHead, LedgerMark, Manifest, Memory, PatchId, Relation, Word,
 };
 
 use super::{Order, Place, Shared, Statements, Why};
@@ -126,6 +126,12 @@ impl Statements {
         self.change_to(manifest);
     }
 
+    /// The date of the latest ledger that our keeper would take if it were sure.
+    pub(crate) fn later_date(&self) -> Option<Date> {
+        let later = self.cx.ledgers.passed_over.iter().filter(|it| self.cx.would_take(it));
+        later.map(|it| it.ledger.signed_ms()).max().map(Date)
+    }
+
     /// A keeper takes nothing while it is unsure, so it is offered again what it has passed over.
     pub(super) fn obey_keeper(&mut self, memory: &Memory, is_sure: bool) {
         (self.cx.ledgers.keeper_is_sure, self.cx.ledgers.offered_at) = (Some(is_sure), None);
@@ -140,14 +146,17 @@ impl Statements {
 }
 
 impl Shared {
-    fn offer(&mut self, Candidate { ledger, is_trusted }: Candidate) {
-        let is_later = |it: &Memory| {
-            it.relation_of(&ledger) == Relation::Later && (is_trusted || !it.has_new_owner(&ledger))
-        };
-        if self.manifest.memory().is_some_and(is_later) {
+    fn offer(&mut self, candidate: Candidate) {
+        if self.would_take(&candidate) {
             self.ledgers.offered_at = Some(self.now);
         }
-        self.order(Order::Offer { ledger, is_trusted });
+        self.order(Order::Offer { ledger: candidate.ledger, is_trusted: candidate.is_trusted });
+    }
+
+    fn would_take(&self, Candidate { ledger, is_trusted }: &Candidate) -> bool {
+        self.manifest.memory().is_some_and(|it| {
+            it.relation_of(ledger) == Relation::Later && (*is_trusted || !it.has_new_owner(ledger))
+        })
     }
 
     pub(super) fn head(&self) -> Option<LedgerHead> {

@@ -141,7 +141,11 @@ impl Carrier {
         if let Some(at) = self.waiting.iter().position(|&generation| others.any_lacks(generation)) {
             return self.waiting.remove(at);
         }
-        let is_new = |&&it: &&u32| inventory.is_left_out(it) && !self.waiting.contains(&it);
+        let is_new = |&&it: &&u32| {
+            inventory.is_left_out(it)
+                && inventory.partial(it).is_none()
+                && !self.waiting.contains(&it)
+        };
         let firsts = self.pleas.values().filter_map(|(named, _)| named.iter().find(is_new));
         let &generation = firsts.choose(&mut cx.rng.download)?;
         inventory.borrow(generation);

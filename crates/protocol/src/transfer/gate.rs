@@ -41,6 +41,8 @@ pub(crate) struct Gate {
     pub(super) spares: Vec<Waiting>,
     /// Since when they have left the download no room to go on.
     pub(super) held_up_since: Option<Time>,
+    /// When keys were last found to have stopped.
+    pub(super) keyless_at: Time,
     /// Spares that are being compared with their decoded generation.
     pub(super) judging: u32,
     pub(super) shelf: Shelf,
@@ -118,8 +120,11 @@ impl Gate {
         self.last_block_at.is_some_and(|at| cx.now - at < cx.interval)
     }
 
-    pub(crate) fn spare_bytes(&self, cx: &Context) -> u64 {
-        ((self.spares.len() + self.shelf.len()) * cx.manifest.layout().block_len()) as u64
+    /// Those of generations that we no longer fetch are no part of our progress.
+    pub(crate) fn spare_bytes(&self, cx: &Context, inventory: &Inventory) -> u64 {
+        let spares =
+            self.spares.iter().filter(|it| !inventory.is_left_out(it.held.header().generation()));
+        ((spares.count() + self.shelf.len()) * cx.manifest.layout().block_len()) as u64
     }
 
     /// A player of one payload has only the next key to judge a spare of another by.
@@ -289,7 +294,8 @@ impl Gate {
             .open
             .values()
             .filter(|partial| !partial.locked)
-            .flat_map(|partial| partial.waiting());
+            .flat_map(|partial| partial.waiting())
+            .chain(inventory.in_retired());
         let doomed =
             slotted.chain(&self.spares).filter(|waiting| expelled(&waiting.held.header().signer()));
         let doomed: Vec<_> = doomed

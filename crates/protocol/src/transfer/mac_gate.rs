@@ -36,8 +36,7 @@ impl Gate {
         let keys = keyring.newest_keys().map(|it| (it, Some(it.mac.chain()) == keyring.primary()));
         let keys = Vec::from_iter(keys);
         let coming = keyring.coming(cx);
-        let slotted = inventory.open.values().flat_map(|partial| partial.waiting());
-        for waiting in slotted.chain(&self.spares).filter(|waiting| !waiting.on_trial) {
+        for waiting in inventory.slotted().chain(&self.spares).filter(|waiting| !waiting.on_trial) {
             let generation = waiting.held.header().generation();
             let overdue = cx.now - waiting.since > cx.interval * 9 / 8;
             let mut released = false;
@@ -73,7 +72,7 @@ impl Gate {
         let mut jobs: BTreeMap<PageId, (&Learned, Vec<Trial>)> = BTreeMap::new();
         // The keys that have a page for the last block's generation.
         let (mut looked_up, mut usable) = (None, Vec::new());
-        let unlocked = inventory.open.values_mut().filter(|partial| !partial.locked);
+        let unlocked = inventory.partials_mut().filter(|partial| !partial.locked);
         let slotted = unlocked.flat_map(|partial| partial.waiting_mut());
         for waiting in slotted.chain(&mut self.spares).filter(|waiting| !waiting.on_trial) {
             if self.deferred.contains(&waiting.held.arrival()) {
@@ -129,7 +128,7 @@ impl Gate {
             let arrival = held.arrival();
             match finding {
                 Finding::Passed(checked) => {
-                    let partial = inventory.open.get_mut(&generation);
+                    let partial = inventory.partial_mut(generation);
                     passed.extend(
                         partial.is_some_and(|partial| partial.pass(checked)).then_some(arrival),
                     );
@@ -188,7 +187,7 @@ impl Gate {
         if resumed.is_empty() {
             return;
         }
-        let slotted = inventory.open.values_mut().flat_map(|partial| partial.waiting_mut());
+        let slotted = inventory.partials_mut().flat_map(|partial| partial.waiting_mut());
         let waiting = slotted.chain(&mut self.spares);
         for waiting in waiting.filter(|it| resumed.contains(&it.held.arrival())) {
             (waiting.tried, waiting.screened_at) = (0, Time::ZERO);
@@ -197,11 +196,8 @@ impl Gate {
     }
 
     fn adjourn(&mut self, generation: u32, arrival: Arrival, inventory: &mut Inventory) {
-        let slotted = inventory
-            .open
-            .get_mut(&generation)
-            .into_iter()
-            .flat_map(|partial| partial.waiting_mut());
+        let slotted =
+            inventory.partial_mut(generation).into_iter().flat_map(|partial| partial.waiting_mut());
         if let Some(waiting) =
             slotted.chain(&mut self.spares).find(|waiting| waiting.held.arrival() == arrival)
         {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 
 use super::partial::Waiting;
-use super::{BUDGET_MIB, Gate, Inventory};
+use super::{BUDGET_MIB, FULL, Gate, Inventory};
 use crate::context::Context;
 use crate::store::Held;
 use crate::{Arrival, Event, Time, Unjudged, Verdict};
@@ -20,6 +20,9 @@ const PATIENCE_WITHOUT_KEYS: u32 = 2;
 
 /// Eighths of an interval after the last key, from which we take it that none come.
 const KEYLESS_AFTER: u32 = 10;
+
+/// Intervals with keys after which nobody can have the release of a block that we no longer want, and that has no verdict.
+const UNSERVED_INTERVALS: u32 = 4;
 
 /// How long a block may wait: before it has been tried against a key, and afterwards.
 fn patience(cx: &Context, key_age: Duration) -> [Duration; 2] {
@@ -94,7 +97,7 @@ impl Gate {
             cx.report(Event::Check { arrivals, gate, verdict: Verdict::Fail });
         }
         // One that has left its slot meanwhile may be sound, and another's bytes were read.
-        let slotted = inventory.open.get(&generation).into_iter().flat_map(|it| it.waiting());
+        let slotted = inventory.partial(generation).into_iter().flat_map(|it| it.waiting());
         if slotted.map(|it| it.held.arrival()).any(|it| it == arrival) {
             self.remove(generation, arrival, inventory);
             cx.report(Event::Drop { arrival, why: Unjudged::Rotted });
@@ -132,6 +135,37 @@ impl Gate {
         }
     }
 
+    /// Lets go of the blocks that we no longer want, once neither pages nor holders are to be had for them.
+    /// Without keys that cannot be told, so they stay, unless they leave the download no generation to open.
+    pub(crate) fn give_up_unserved(&mut self, cx: &mut Context, inventory: &mut Inventory) {
+        if cx.lacks_keys {
+            self.keyless_at = cx.now;
+        }
+        let is_old = |since| cx.now - since > cx.interval * UNSERVED_INTERVALS;
+        let name = |it: &Waiting| (it.held.header().generation(), it.held.arrival());
+        let may_go = |it: &&Waiting| {
+            is_old(it.since) && !it.on_trial && !self.deferred.contains(&it.held.arrival())
+        };
+        let (lost, why): (Vec<_>, _) = if is_old(self.keyless_at) {
+            let spares = self.spares.iter().filter(|it| inventory.is_left_out(name(it).0));
+            (
+                inventory.in_retired().chain(spares).filter(may_go).map(name).collect(),
+                Unjudged::Unserved,
+            )
+        } else if inventory.is_at_the_cap() {
+            (
+                inventory.in_retired().filter(may_go).take(FULL.into()).map(name).collect(),
+                Unjudged::OverQuota,
+            )
+        } else {
+            return;
+        };
+        for (generation, arrival) in lost {
+            self.remove(generation, arrival, inventory);
+            cx.report(Event::Drop { arrival, why });
+        }
+    }
+
     pub(super) fn drop_spare(&mut self, cx: &mut Context, arrival: Arrival) {
         if self.spares.extract_if(.., |it| it.held.arrival() == arrival).next().is_some() {
             cx.report(Event::Drop { arrival, why: Unjudged::OverQuota });
@@ -140,7 +174,6 @@ impl Gate {
 
     /// An origin's blocks are left out, since nothing convicts one.
     fn auditable<'a>(&'a self, inventory: &'a Inventory) -> impl Iterator<Item = &'a Waiting> {
-        let slotted = inventory.open.values().flat_map(|partial| partial.waiting());
-        slotted.chain(&self.spares).filter(|it| it.held.header().ticket().is_some())
+        inventory.slotted().chain(&self.spares).filter(|it| it.held.header().ticket().is_some())
     }
 }

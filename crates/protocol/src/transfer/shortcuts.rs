@@ -31,7 +31,7 @@ impl Gate {
         before_key: u32,
     ) {
         let is_held_up = self.blocks_per_interval(cx) > cx.blocks_in_mib(INTERVAL_MIB_MAX)
-            || inventory.open.len() >= OPEN_NEARLY_MAX
+            || inventory.slotted_generations() >= OPEN_NEARLY_MAX
             || inventory.room() == 0
             || inventory.missing().0 <= before_key;
         if is_held_up {

@@ -21,7 +21,7 @@ impl Gate {
         pages: &Pages,
     ) {
         let mut jobs = BTreeMap::new();
-        let unlocked = inventory.open.values_mut().filter(|partial| !partial.locked);
+        let unlocked = inventory.partials_mut().filter(|partial| !partial.locked);
         let slotted = unlocked.flat_map(|partial| partial.waiting_mut());
         for waiting in slotted.chain(&mut self.spares) {
             let is_deferred = self.deferred.contains(&waiting.held.arrival());

@@ -331,7 +331,7 @@ impl Upload {
                 Stock::Ready(inputs, epoch) => {
                     let weights = useful_weights(cx, request, &inputs);
                     found = weights.len() as u8;
-                    let date = cx.manifest.date();
+                    let date = cx.date();
                     let order = Order { link, generation, epoch, date, inputs, weights };
                     outlet.planned = (found > 0).then(|| Box::new(order));
                 }

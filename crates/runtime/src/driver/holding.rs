@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use patchswarm_protocol::statements::Heard;
+use patchswarm_protocol::store::Home;
 use patchswarm_protocol::wire::RELEASES_MAX;
-use patchswarm_protocol::{Holding, Input, Role, Selection, Stored, Time};
+use patchswarm_protocol::{Holding, Input, Role, Selection, Stored};
 use patchswarm_trust::{Manifest, PatchId, PeerId};
 use tokio::sync::watch;
 
@@ -26,9 +27,6 @@ const SUCCESSOR_WAIT: Duration = Duration::from_secs(120);
 /// Besides its lead, a player holds both sides of a rollout and the last two that it has fetched.
 const UNFETCHED_MAX: usize = 4;
 
-/// Blocks that await a verdict are read out of a departed release's files within this time. Its peer ends only then.
-const VACATING: Duration = Duration::from_secs(1);
-
 /// How long a player that is closed stays after a withdrawal, so that its neighbours hear of that.
 const TELLING: Duration = Duration::from_secs(2);
 
@@ -40,14 +38,23 @@ pub(super) struct Sharing {
     /// One that has come since the last turn.
     call: Option<Call>,
     pub(super) is_closing: bool,
-    /// When the store is to forget the releases that have gone.
-    vacated_at: Option<Time>,
+    /// The files of releases that have gone, while blocks in them await a verdict.
+    departed: Vec<Home>,
+    /// The store keeps its former homes until it is next made, and a peer ends only once its files are let go.
+    has_former_homes: bool,
 }
 
 impl Sharing {
     pub(super) fn new(inbox: Inbox) -> Self {
         let wishes = inbox.tenure.swarms.player().map(|it| it.controls.watch());
-        Self { inbox, wishes, call: None, is_closing: false, vacated_at: None }
+        Self {
+            inbox,
+            wishes,
+            call: None,
+            is_closing: false,
+            departed: Vec::new(),
+            has_former_homes: false,
+        }
     }
 
     pub(super) fn swarms(&self) -> &Swarms {
@@ -120,6 +127,10 @@ impl Driver {
         match call {
             Call::Join(opened) if self.can_hold(&opened) => self.join(*opened).await,
             Call::Hold(manifest) => self.hold_besides(*manifest).await,
+            Call::NameUnfinished(reply) => {
+                reply.send(self.machine.node().unfinished_objects()).ok();
+                Ok(())
+            }
             // A new node would have no more places, so a server's release starts again by itself.
             Call::Join(opened)
                 if self.role != Role::Player
@@ -235,11 +246,9 @@ impl Driver {
     async fn let_go(&mut self, at: usize) -> Result<(), Error> {
         self.machine.handle(self.at.now, Input::LetGo(self.releases[at].id()));
         self.carry_out().await?;
-        self.releases.remove(at);
+        let home = self.releases.remove(at).home;
+        self.sharing.iter_mut().for_each(|it| it.departed.extend(home.clone()));
         self.rehouse();
-        self.sharing
-            .iter_mut()
-            .for_each(|it| it.vacated_at = Some(self.at.now.monotonic + VACATING));
         Ok(())
     }
 
@@ -251,7 +260,9 @@ impl Driver {
         if self.role != Role::Player {
             by_claim.sort_by_key(|it| (!it.stands(), it.numbering.slot()));
         }
-        let homes = Vec::from_iter(by_claim.iter().filter_map(|it| it.home.clone()));
+        let departed = self.sharing.iter().flat_map(|it| &it.departed);
+        let homes =
+            Vec::from_iter(by_claim.iter().flat_map(|it| &it.home).chain(departed).cloned());
         self.store = Arc::new(self.store.holding(catalogue, &homes));
         self.workers.set_store(&self.store);
         self.links.set_releases(self.releases.iter().map(|it| &it.manifest));
@@ -287,15 +298,20 @@ impl Driver {
     /// Called about once a second, and when a peer has ended.
     pub(super) async fn tidy_releases(&mut self) -> Result<(), Error> {
         let Some(sharing) = &mut self.sharing else { return Ok(()) };
-        if sharing.vacated_at.take_if(|at| *at <= self.at.now.monotonic).is_some() {
+        let node = self.machine.node();
+        let is_any_judged =
+            sharing.departed.extract_if(.., |it| !node.is_judging(it.release)).count() > 0;
+        if std::mem::replace(&mut sharing.has_former_homes, is_any_judged) || is_any_judged {
             self.rehouse();
         }
         self.choose_the_lead().await?;
         let unfetched_max = if self.role == Role::Player { UNFETCHED_MAX } else { 0 };
-        let is_spare =
-            |at: usize, it: &Release| it.peer.is_none() && (at > unfetched_max || !it.stands());
-        while let Some(at) = (1..self.releases.len()).rfind(|&at| is_spare(at, &self.releases[at]))
-        {
+        let is_spare = |driver: &Self, at: usize| {
+            let it = &driver.releases[at];
+            let is_judged = || !driver.machine.node().is_judging(it.id());
+            it.peer.is_none() && if it.stands() { at > unfetched_max } else { is_judged() }
+        };
+        while let Some(at) = (1..self.releases.len()).rfind(|&at| is_spare(self, at)) {
             self.let_go(at).await?;
         }
         Ok(())

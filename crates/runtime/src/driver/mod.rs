@@ -171,7 +171,8 @@ impl Driver {
                     return None;
                 }
             };
-        let (at, waited, keeper) = (clock.read(), settings.waited, Keeper::new(kept, &settings));
+        let (at, waited, keeper) =
+            (clock.read(), settings.waited, Keeper::new(kept, role, &options));
         let (machine, mirrors) =
             (build(settings, at.now, links.network()), Mirrors::new(&options, at.now.monotonic));
         let numbering = machine.node().catalogue().numberings()[0].clone();
@@ -288,6 +289,7 @@ impl Driver {
                 self.inputs.push(Input::SendRoom(room));
             }
         }
+        self.inputs.extend(self.keeper.take_shared(self.machine.node()));
         self.links.gather(&mut self.inputs);
         self.game_keeper.put_news_first(self.releases.iter().map(Release::id), &mut self.inputs);
         self.inputs.iter().for_each(|it| self.own_address.note(it));
@@ -522,7 +524,7 @@ impl Turns for Driver {
             () = Sharing::stirred(self.sharing.as_mut()) => self.take_wishes(),
             () = self.game_keeper.changed() => {}
             Some(answer) = self.time_servers.answer() => self.inputs.push(answer),
-            result = self.keeper.finished() => self.inputs.extend(result?),
+            result = self.keeper.finished() => result?,
         }
         Ok(())
     }

@@ -37,11 +37,11 @@ impl Driver {
                 Output::KeepProof(conviction) => {
                     self.links.ban_from_relay(conviction.culprit());
                     self.untold.insert(conviction.culprit());
-                    self.keeper.proofs.keep(conviction.into());
+                    self.keeper.keep(*conviction, false);
                 }
                 Output::KeepLateProof(conviction) => {
                     self.untold.insert(conviction.culprit());
-                    self.keeper.late_proofs.keep(conviction.into());
+                    self.keeper.keep(*conviction, true);
                 }
                 Output::DropLateProof(culprit) => {
                     self.untold.remove(&culprit);
@@ -76,7 +76,7 @@ impl Driver {
                 }
                 Output::Statements(order) => self.obey(self.first, order)?,
                 Output::StatementsOf(release, order) => self.obey(release, order)?,
-                Output::ReviewProofs(manifest) => self.keeper.to_review = Some(manifest),
+                Output::ReviewProofs(manifest) => self.review_proofs(&manifest),
                 Output::Event(event) => self.note(event).await?,
             }
         }
@@ -89,6 +89,11 @@ impl Driver {
             Some(conviction) => self.send_proof(delivery, &conviction),
             None => keeper.proof_reads.push(delivery),
         }
+    }
+
+    fn review_proofs(&mut self, manifest: &patchswarm_trust::Manifest) {
+        let voided = self.keeper.discard_void(manifest);
+        self.machine.handle(self.at.now, Input::ProofsVoided(voided));
     }
 
     fn send_proof(&mut self, delivery: Delivery, conviction: &Conviction) {

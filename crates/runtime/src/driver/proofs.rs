@@ -8,11 +8,11 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use patchswarm_protocol::Role;
-use patchswarm_trust::{Conviction, Manifest, PeerId};
+use patchswarm_trust::{Conviction, Date, Manifest, PeerId};
 
 use super::chore::Chore;
 use crate::Error;
-use crate::state::{Evidence, Flooded, Journal};
+use crate::state::{Dated, Evidence, Flooded, Journal};
 
 /// Proofs that an origin or a seeder also holds in memory, to hand out: a whole launch's, in 50 MB.
 const HELD_MAX: usize = 16_384;
@@ -33,6 +33,8 @@ pub(super) struct Proofs {
     floods: Option<Journal<Flooded>>,
     held: BTreeMap<PeerId, Arc<Conviction>>,
     held_max: usize,
+    /// Of every proof that is kept. Another node may delete a void one's file before this one has looked.
+    dates: BTreeMap<PeerId, Option<Date>>,
     /// How many more may go to the disk.
     room: usize,
     /// All of these are held, and so can be handed out already.
@@ -69,7 +71,7 @@ impl Proofs {
         evidence: Evidence,
         floods: Journal<Flooded>,
         role: Role,
-        kept_before: &[PeerId],
+        kept_before: &[Dated],
     ) -> Self {
         Self {
             room: evidence.proofs_max().saturating_sub(kept_before.len()),
@@ -80,7 +82,7 @@ impl Proofs {
     }
 
     /// For an open patch's late proofs. The node bounds their number, and their pace.
-    pub(super) fn late(evidence: Evidence, kept_before: &[PeerId]) -> Self {
+    pub(super) fn late(evidence: Evidence, kept_before: &[Dated]) -> Self {
         Self {
             room: usize::MAX,
             evidence,
@@ -93,7 +95,8 @@ impl Proofs {
             has_warned: false,
             writing: Chore::default(),
             unsynced: Vec::new(),
-            inherited: kept_before.to_vec(),
+            inherited: kept_before.iter().map(|it| it.0).collect(),
+            dates: kept_before.iter().copied().collect(),
             syncing_inherited: Chore::default(),
             syncing: Chore::default(),
             synced: Vec::new(),
@@ -114,6 +117,7 @@ impl Proofs {
             return;
         };
         self.room = room;
+        self.dates.insert(conviction.culprit(), conviction.proof().signature.date);
         if self.hold(&conviction, self.held_max + HELD_MAX) {
             self.unwritten.push(conviction);
         }
@@ -125,22 +129,22 @@ impl Proofs {
         self.write().await;
     }
 
-    /// Discards the proofs that are void under this manifest: those `on_disk`, and any in memory. Returns their culprits.
-    pub(super) fn discard_void(
-        &mut self,
-        on_disk: Vec<PeerId>,
-        manifest: &Manifest,
-    ) -> BTreeSet<PeerId> {
+    /// Discards the proofs that are void under this manifest. Returns their culprits.
+    pub(super) fn discard_void(&mut self, manifest: &Manifest) -> BTreeSet<PeerId> {
         let held =
             self.held.values().filter(|it| it.proof().is_void(manifest)).map(|it| it.culprit());
-        let culprits = BTreeSet::from_iter(held.chain(on_disk));
+        let kept = self.dates.iter().filter(|it| manifest.voids_proof(*it.1)).map(|it| *it.0);
+        let culprits = BTreeSet::from_iter(held.chain(kept));
         self.room = self.room.saturating_add(culprits.len());
         self.forget(&culprits);
         culprits
     }
 
     fn forget(&mut self, culprits: &BTreeSet<PeerId>) {
-        culprits.iter().for_each(|it| drop(self.held.remove(it)));
+        for culprit in culprits {
+            self.held.remove(culprit);
+            self.dates.remove(culprit);
+        }
         for batch in [&mut self.unwritten, &mut self.refused, &mut self.unsynced] {
             batch.retain(|it| !culprits.contains(&it.culprit()));
         }

@@ -264,6 +264,9 @@ impl Saving {
     pub(super) fn give_up(&mut self) {
         (self.save, self.first_check, self.source_tick, self.clearance) = (None, None, None, None);
         self.early_hashing = None;
+        if let Custody::Source(source) = &self.custody {
+            source.step_aside();
+        }
     }
 
     /// To be called once no job runs any more, or the node goes on with other releases.

@@ -88,7 +88,7 @@ impl Download {
         }
         let labels = super::file::labels(&state.labels());
         let careful = Careful::new(file.clone(), (!repair).then(|| aside.clone()), layout);
-        let spool = Spool::new(file.clone(), manifest, state.folder());
+        let spool = Spool::new(file.clone(), manifest, state.folder(), None);
         let lent = Arc::new(Lent::new(file.clone(), spool, careful, names.clone()));
         let patch = Patch::new(file, lent.clone(), labels, aside, manifest, identity);
         let mut download = Self {

@@ -73,6 +73,7 @@ pub(crate) use saving::{Clear, Found, Verified};
 pub(crate) use scan::GiveUp;
 pub use selected::Selected;
 pub(crate) use source::Source;
+pub(crate) use spool::Gathered;
 pub(crate) use storage::Storage;
 pub use storage::ensure_room;
 use write_back::WriteBack;

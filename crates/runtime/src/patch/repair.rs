@@ -22,7 +22,7 @@ use super::careful::Careful;
 use super::mapped::Mapped;
 use super::scan::GiveUp;
 use super::shared_record::{SharedRecord, Turn};
-use super::spool::Spool;
+use super::spool::{Gathered, Spool};
 use super::storage::{Storage, Version, ranges_of};
 use crate::Error;
 use crate::state::{Claim, Fingerprint, Ownership, State};
@@ -72,9 +72,10 @@ impl Repair {
         manifest: &Manifest,
         path: PathBuf,
         state: Arc<State>,
+        gathered: Option<Arc<Gathered>>,
     ) -> Self {
         Self {
-            spool: Spool::new(file.clone(), manifest, state.folder()),
+            spool: Spool::new(file.clone(), manifest, state.folder(), gathered),
             forced: aside.is_none(),
             careful: Careful::new(file.clone(), aside, manifest.layout()),
             shared: SharedRecord::beside(&path, manifest.id()),

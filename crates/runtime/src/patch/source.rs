@@ -14,6 +14,7 @@ use super::aside::Aside;
 use super::file::PatchFile;
 use super::repair::Repair;
 use super::scan::GiveUp;
+use super::spool::Gathered;
 use super::storage::Version;
 use super::{Attempt, Patch, open, working_len};
 use crate::Error;
@@ -45,13 +46,14 @@ pub(crate) struct Source {
 }
 
 impl Source {
-    /// `None` if it gave up.
+    /// `None` if it gave up. It shares its spool with the releases that have `gathered` the same.
     pub(crate) fn open(
         path: &Path,
         forced: bool,
         manifest: &Manifest,
         identity: &Identity,
         state: &Arc<State>,
+        gathered: Option<Arc<Gathered>>,
         give_up: GiveUp,
     ) -> Result<Option<(Self, Stored)>, Error> {
         let is_withdrawn = manifest.withdrawal().is_some();
@@ -68,7 +70,8 @@ impl Source {
             false => open::source(path, (manifest, identity.id()), forced, &aside)?,
         };
         let keeping = (!forced).then(|| aside.clone());
-        let repair = Repair::new(file.clone(), keeping, manifest, path.into(), state.clone());
+        let repair =
+            Repair::new(file.clone(), keeping, manifest, path.into(), state.clone(), gathered);
         let (repair, labels) = (Arc::new(repair), super::file::labels(&state.labels()));
         let mut source = Self {
             path: path.into(),
@@ -225,6 +228,11 @@ impl Source {
         Ok(lacking.filter_map(|&generation| self.repair.read_from_copy(generation)).collect())
     }
 
+    /// Leaves the objects that it has yet to write to the node's other releases.
+    pub(crate) fn step_aside(&self) {
+        self.repair.spool.step_aside();
+    }
+
     /// Waits until nothing more is written. To be called once all work has been told to give up.
     pub(crate) fn close(&self) {
         drop(self.repair.wait_for_batch());
@@ -244,7 +252,7 @@ impl Source {
             if give_up() {
                 return Ok(Attempt::Abandoned);
             }
-            if self.repair.write_finished(give_up)? {
+            if self.repair.write_finished(give_up)? && !self.repair.spool.waits_for_another() {
                 match file.version()? {
                     found if found.fits(size) => break found,
                     _ if self.repair.trim()? => break file.version()?,

@@ -4,18 +4,21 @@
 //! begins with a byte for each slot that says whether the slot was written. The slots follow.
 //! Reads see the written slots laid over the patch. Like the patch, the spool is not trusted: what
 //! it loses counts as rot, and is fetched again.
+//!
+//! The releases of one node share what they have [gathered](Gathered) of the objects that they have in common. So when
+//! one is withdrawn or dropped, another goes on with its blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockWriteGuard, Weak};
 use std::time::Duration;
 
 use patchswarm_coding::GENERATION_BLOCKS;
 use patchswarm_protocol::store::Disk;
-use patchswarm_trust::{Generation, Manifest};
+use patchswarm_trust::{Digest, Generation, Manifest};
 
 use super::file::read_or_zeros;
 use crate::files::{self, Place};
@@ -44,18 +47,40 @@ pub(super) struct Spool {
     patch: Arc<dyn Disk>,
     manifest: Manifest,
     folder: Place,
-    /// For each generation. Locked before `index`.
-    parts: Vec<RwLock<Option<Box<Part>>>>,
-    /// The generations that have a part.
-    index: Mutex<BTreeMap<u32, Entry>>,
-    writes: AtomicU64,
-    bytes_in_memory: AtomicUsize,
+    /// For each generation. Locked before the index.
+    parts: Vec<(Digest, Arc<Room>)>,
+    generations: HashMap<Digest, u32>,
+    gathered: Arc<Gathered>,
+    /// Which of the spools that share that it is.
+    id: u64,
     has_warned: AtomicBool,
+}
+
+type Room = RwLock<Option<Box<Part>>>;
+
+/// The parts of one or more spools, by the hashes of their objects.
+#[derive(Default)]
+pub(crate) struct Gathered {
+    rooms: Mutex<HashMap<Digest, Weak<Room>>>,
+    index: Mutex<Index>,
+    /// Held while a generation is handed on, since two releases may write it to the same file.
+    handing_on: Mutex<()>,
+    /// Numbers the writes, and the spools.
+    serials: AtomicU64,
+    bytes_in_memory: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Index {
+    /// The generations that have a part.
+    entries: BTreeMap<Digest, Entry>,
+    /// The spools that still hand on what they have finished. What the others have written is anybody's.
+    working: BTreeSet<u64>,
 }
 
 #[derive(Default)]
 struct Part {
-    file: Option<File>,
+    file: Option<(File, Place)>,
     slots: [Slot; GENERATION_BLOCKS],
 }
 
@@ -69,19 +94,38 @@ enum Slot {
 
 #[derive(Clone, Copy, PartialEq)]
 struct Entry {
-    /// The number of the last write to it.
+    /// The number of the last write to it, and the spool that made that.
     write: u64,
+    writer: u64,
     /// That write was the whole generation, and matched the manifest.
     is_finished: bool,
 }
 
 impl Spool {
     /// It is empty until it is [resumed](Self::resume), whatever an earlier run has left in `folder`.
-    pub(super) fn new(patch: Arc<dyn Disk>, manifest: &Manifest, folder: Place) -> Self {
-        let parts = (0..manifest.layout().generations()).map(|_| RwLock::default()).collect();
-        let (index, writes, bytes_in_memory, has_warned) = Default::default();
+    pub(super) fn new(
+        patch: Arc<dyn Disk>,
+        manifest: &Manifest,
+        folder: Place,
+        shared: Option<Arc<Gathered>>,
+    ) -> Self {
+        let name = |generation: u32| match shared.as_ref().and(manifest.object(generation)) {
+            Some(object) => object.hash,
+            None => Digest::of(&generation.to_le_bytes()),
+        };
+        let names = Vec::from_iter((0..manifest.layout().generations()).map(name));
+        let (generations, gathered) =
+            (names.iter().copied().zip(0..).collect(), shared.unwrap_or_default());
+        let parts = names.into_iter().map(|it| (it, gathered.room_for(it))).collect();
+        let id = gathered.serials.fetch_add(1, Ordering::SeqCst);
+        lock(&gathered.index).working.insert(id);
         let manifest = manifest.clone();
-        Self { patch, manifest, folder, parts, index, writes, bytes_in_memory, has_warned }
+        Self { patch, manifest, folder, parts, generations, gathered, id, has_warned: false.into() }
+    }
+
+    /// Leaves what it has gathered to the other releases that list it.
+    pub(super) fn step_aside(&self) {
+        self.index().working.remove(&self.id);
     }
 
     /// Takes on what an earlier run gathered, and deletes what it gathered for another patch. Says
@@ -93,16 +137,34 @@ impl Spool {
                 continue;
             };
             let is_full = part.slots.iter().all(|slot| matches!(slot, Slot::OnDisk));
-            *self.part(generation) = Some(Box::new(part));
+            let mut room = self.part(generation);
+            if let Some(other) = &*room {
+                if other.file.as_ref().is_none_or(|it| *it.1 != *place) {
+                    place.remove_file().ok();
+                }
+                continue;
+            }
+            *room = Some(Box::new(part));
+            drop(room);
             self.note_write(generation, is_full && self.verified(generation).is_some());
         }
-        !self.index().is_empty()
+        self.index().entries.keys().any(|it| self.generations.contains_key(it))
+    }
+
+    /// Whether another spool has finished one of our generations, and nobody has handed that on yet.
+    pub(super) fn waits_for_another(&self) -> bool {
+        let is_anothers = |it: &Entry| it.is_finished && it.writer != self.id;
+        self.index()
+            .entries
+            .iter()
+            .any(|(name, it)| is_anothers(it) && self.generations.contains_key(name))
     }
 
     /// Also deletes what earlier runs have left.
     pub(super) fn clear(&self) {
-        let generations = Vec::from_iter(self.index().keys().copied());
-        generations.into_iter().for_each(|generation| self.discard(generation));
+        for (generation, _) in [true, false].map(|it| self.entries(it)).concat() {
+            self.discard_if(generation, |it| it.writer == self.id);
+        }
         self.files().for_each(|(_, place)| _ = place.remove_file());
     }
 
@@ -144,7 +206,9 @@ impl Spool {
     /// For when the node has everything, and so gathers nothing. It may have taken a generation for
     /// whole because blocks happened to make it so, as blocks of zeros do.
     pub(super) fn finish_all(&self) {
-        self.index().values_mut().for_each(|entry| entry.is_finished = true);
+        for (name, entry) in &mut self.index().entries {
+            entry.is_finished |= self.generations.contains_key(name);
+        }
     }
 
     /// Gives `take` a finished generation, if it still matches, and lets go of it unless that fails.
@@ -153,7 +217,8 @@ impl Spool {
         generation: u32,
         take: impl FnOnce(&Generation) -> Result<(), E>,
     ) -> Result<(), E> {
-        let Some(entry) = self.index().get(&generation).copied().filter(|it| it.is_finished) else {
+        let _alone = lock(&self.gathered.handing_on);
+        let Some(entry) = self.entry(generation).filter(|it| it.is_finished) else {
             return Ok(());
         };
         self.verified(generation).as_ref().map_or(Ok(()), take)?;
@@ -177,7 +242,7 @@ impl Spool {
         let (layout, all) = (self.manifest.layout(), 0..buffer.len());
         let generation = layout.generation_at(offset);
         let part = self.parts.get(generation as usize);
-        let part = part.map(|it| it.read().unwrap_or_else(PoisonError::into_inner));
+        let part = part.map(|it| it.1.read().unwrap_or_else(PoisonError::into_inner));
         let Some(Some(part)) = part.as_deref() else { return vec![all] };
         let start = (offset - layout.offset(generation)) as usize;
         let (slot_len, mut done, mut gaps) = (layout.block_len_of(generation), 0, Vec::new());
@@ -190,7 +255,8 @@ impl Spool {
                 (Some(Slot::InMemory(kept)), _) => {
                     piece.copy_from_slice(&kept[within..within + piece.len()]);
                 }
-                (Some(Slot::OnDisk), Some(file)) if read_or_zeros(file, at, piece).is_ok() => {}
+                (Some(Slot::OnDisk), Some((file, _))) if read_or_zeros(file, at, piece).is_ok() => {
+                }
                 _ => gaps.push(range),
             }
         }
@@ -240,9 +306,9 @@ impl Spool {
         if fs4::available_space(&*self.folder).is_ok_and(|free| free < slack) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let file = match &mut part.file {
+        let (file, _) = match &mut part.file {
             Some(file) => file,
-            none => none.insert(create(&self.place_of(generation))?),
+            none => none.insert((create(&self.place_of(generation))?, self.place_of(generation))),
         };
         let slot_len = layout.block_len_of(generation);
         platform::write_all_at(file, blocks, HEAD_LEN + (first * slot_len) as u64)?;
@@ -252,38 +318,59 @@ impl Spool {
 
     fn in_memory(&self, block: &[u8]) -> Slot {
         let add = |bytes| Some(bytes + block.len()).filter(|&bytes| bytes <= MEMORY_MAX);
-        let taken = self.bytes_in_memory.fetch_update(Ordering::SeqCst, Ordering::SeqCst, add);
+        let taken =
+            self.gathered.bytes_in_memory.fetch_update(Ordering::SeqCst, Ordering::SeqCst, add);
         taken.map_or(Slot::Unwritten, |_| Slot::InMemory(block.to_vec()))
     }
 
     fn release(&self, slot: &mut Slot) {
         if let Slot::InMemory(block) = std::mem::take(slot) {
-            self.bytes_in_memory.fetch_sub(block.len(), Ordering::SeqCst);
+            self.gathered.bytes_in_memory.fetch_sub(block.len(), Ordering::SeqCst);
         }
     }
 
     fn discard_if(&self, generation: u32, is_meant: impl FnOnce(Entry) -> bool) {
-        let (mut held, mut index) = (self.part(generation), self.index());
-        if !index.get(&generation).copied().is_some_and(is_meant) {
+        let (mut held, mut index, name) =
+            (self.part(generation), self.index(), self.name(generation));
+        if !index.entries.get(&name).copied().is_some_and(is_meant) {
             return;
         }
-        index.remove(&generation);
+        index.entries.remove(&name);
         drop(index);
         if let Some(mut part) = held.take() {
             part.slots.iter_mut().for_each(|slot| self.release(slot));
+            if let Some((file, place)) = part.file {
+                drop(file);
+                place.remove_file().ok();
+            }
         }
-        self.place_of(generation).remove_file().ok();
     }
 
     fn note_write(&self, generation: u32, is_finished: bool) {
-        let write = self.writes.fetch_add(1, Ordering::SeqCst);
-        self.index().insert(generation, Entry { write, is_finished });
+        let write = self.gathered.serials.fetch_add(1, Ordering::SeqCst);
+        self.index()
+            .entries
+            .insert(self.name(generation), Entry { write, writer: self.id, is_finished });
     }
 
+    fn entry(&self, generation: u32) -> Option<Entry> {
+        self.index().entries.get(&self.name(generation)).copied()
+    }
+
+    /// Those that no other spool sees to, by their generations.
     fn entries(&self, are_finished: bool) -> Vec<(u32, Entry)> {
         let index = self.index();
-        let all = index.iter().map(|(&generation, &entry)| (generation, entry));
-        all.filter(|(_, entry)| entry.is_finished == are_finished).collect()
+        let is_ours = |it: &Entry| it.writer == self.id || !index.working.contains(&it.writer);
+        let all =
+            index.entries.iter().filter(|(_, it)| it.is_finished == are_finished && is_ours(it));
+        let mut all =
+            Vec::from_iter(all.filter_map(|(name, &it)| Some((*self.generations.get(name)?, it))));
+        all.sort_unstable_by_key(|it| it.0);
+        all
+    }
+
+    fn name(&self, generation: u32) -> Digest {
+        self.parts[generation as usize].0
     }
 
     /// Each spool file in the folder, and its generation if it is of this patch.
@@ -303,12 +390,42 @@ impl Spool {
     }
 
     fn part(&self, generation: u32) -> RwLockWriteGuard<'_, Option<Box<Part>>> {
-        self.parts[generation as usize].write().unwrap_or_else(PoisonError::into_inner)
+        self.parts[generation as usize].1.write().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn index(&self) -> MutexGuard<'_, BTreeMap<u32, Entry>> {
-        self.index.lock().unwrap_or_else(PoisonError::into_inner)
+    fn index(&self) -> MutexGuard<'_, Index> {
+        lock(&self.gathered.index)
     }
+}
+
+impl Drop for Spool {
+    /// Forgets the parts that no other spool has a use for. Their files stay for the next run.
+    fn drop(&mut self) {
+        self.step_aside();
+        let parts = std::mem::take(&mut self.parts);
+        let mut rooms = lock(&self.gathered.rooms);
+        for (name, room) in parts {
+            let Some(room) = Arc::into_inner(room) else { continue };
+            rooms.remove(&name);
+            if let Some(mut part) = room.into_inner().unwrap_or_else(PoisonError::into_inner) {
+                self.index().entries.remove(&name);
+                part.slots.iter_mut().for_each(|slot| self.release(slot));
+            }
+        }
+    }
+}
+
+impl Gathered {
+    fn room_for(&self, name: Digest) -> Arc<Room> {
+        let mut rooms = lock(&self.rooms);
+        let room = rooms.get(&name).and_then(Weak::upgrade).unwrap_or_default();
+        rooms.insert(name, Arc::downgrade(&room));
+        room
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Part {
@@ -316,7 +433,7 @@ impl Part {
         let (file, mut marks) = (files::open_own(place)?, [0; GENERATION_BLOCKS]);
         files::persistently(|| read_or_zeros(&file, 0, &mut marks))?;
         let slots = marks.map(|mark| if mark == 0 { Slot::Unwritten } else { Slot::OnDisk });
-        Ok(Self { file: Some(file), slots })
+        Ok(Self { file: Some((file, place.clone())), slots })
     }
 }
 

@@ -54,7 +54,7 @@ use serde::{Deserialize, Serialize};
 use crate::files::{self, FileContext, Lock, Place, Readers};
 use crate::{Error, platform};
 use evidence::Journals;
-pub(crate) use evidence::{Evidence, Kept};
+pub(crate) use evidence::{Dated, Evidence, Kept};
 pub(crate) use flooded::Flooded;
 pub(crate) use journal::Journal;
 pub use lot::{keep_lot, lot_in};

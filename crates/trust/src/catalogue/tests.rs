@@ -153,14 +153,36 @@ fn a_date_is_signed_and_the_ledger_judges_it() {
         [verdict(then + 90 * DAY_MS, None), verdict(then + 9, since(then + 1))],
         [Ok(()); 2]
     );
-    assert_eq!(
-        [verdict(then + 91 * DAY_MS, None), verdict(then + 9, since(then))],
-        [Err(ProofError::Void); 2]
-    );
+    assert_eq!(verdict(then + 9, since(then)), Err(ProofError::Void));
 
     let mut redated = proof.clone();
     redated.signature.date = Some(Date(then + 9));
     assert_eq!(redated.verify(&game), Err(ProofError::Signature));
+}
+
+/// The release under the last of the ledgers that were signed on these days.
+fn changed_on(release: &Manifest, days: &[u64]) -> Manifest {
+    let mut last = None;
+    for (change, day) in (1..).zip(days) {
+        let first = || Draft::new(game("kestrel"), ChangeId([change; 16]));
+        let draft = last.as_ref().map_or_else(first, |it| Draft::after(it, ChangeId([change; 16])));
+        last = Some(draft.sign(&identity(PUBLISHER), day * DAY_MS).unwrap());
+    }
+    release.with_ledger(&last.unwrap()).0
+}
+
+#[test]
+fn a_proof_lapses_only_sixty_days_after_its_block_could_last_be_sent() {
+    let game = release(&[1]);
+    let proof = true_proof(&changed_on(&game, &[1000]), 1);
+    let verdict = |days| proof.clone().verify(&changed_on(&game, days)).map(drop);
+    assert_eq!(verdict(&[1000, 1031, 1091]), Err(ProofError::Void));
+    assert_eq!(verdict(&[1000, 1031, 1090]), Ok(()));
+    // Its block may have been sent just before the last change, as the date was never left behind until then.
+    assert_eq!([verdict(&[1000, 2000]), verdict(&[1000, 1030, 2000])], [Ok(()); 2]);
+    // A polluter chose the date, in a launch with no ledger.
+    assert_eq!(verdict(&[2000]), Ok(()));
+    assert_eq!(verdict(&[2000, 2060]), Err(ProofError::Void));
 }
 
 #[test]

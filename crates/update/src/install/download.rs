@@ -80,6 +80,11 @@ pub(crate) trait Supply {
         Ok(())
     }
 
+    /// The objects of earlier fetches whose files it still needs, since blocks in them await a verdict.
+    fn unfinished(&self) -> Vec<Object> {
+        Vec::new()
+    }
+
     /// Stops fetching and serving, and lets go of `output`.
     fn end(&mut self);
 
@@ -222,19 +227,24 @@ impl Download {
     }
 
     /// Makes way for this download. Whatever it shares with an earlier one stays, and so do the `kept` generations.
+    /// What the `supply` has yet to judge goes only with the rest of the download.
     pub(super) fn prepare(
         &self,
         disk: &Disk,
         manifest: &Manifest,
         kept: &[u32],
+        supply: &dyn Supply,
     ) -> Result<(), Error> {
         if Self::begun(disk, manifest)?.as_ref() == Some(self) {
             return Ok(());
         }
         // A short disk has been [drained](super::room) of all that may go.
         if self.held_max.is_none() {
-            let kept = names(disk, kept.iter().filter_map(|&it| manifest.object(it)));
-            self.surplus(disk)?.difference(&kept).try_for_each(|path| disk.remove_own(path))?;
+            // Listed first, since the supply may go on beginning objects.
+            let surplus = self.surplus(disk)?;
+            let kept = kept.iter().filter_map(|&it| manifest.object(it));
+            let kept = names(disk, kept.chain(supply.unfinished()));
+            surplus.difference(&kept).try_for_each(|path| disk.remove_own(path))?;
         }
         disk.make_own_folder(&disk.own(FOLDER))?;
         // The next run must not fetch again what this one has applied and deleted.

@@ -75,7 +75,7 @@ impl Routes {
             && reading::children(&disk.stage())?.is_empty()
             && download.spares_all(disk, manifest)?
         {
-            download.prepare(disk, manifest, &[])?;
+            download.prepare(disk, manifest, &[], supply)?;
             let held = Download::generations_held(disk, manifest, install.pace)?;
             supply.start(&download, &Download::folder(disk))?;
             self.guess = Some((download, held));
@@ -144,7 +144,7 @@ pub(super) fn start_download(
     } else {
         supply.end();
     }
-    download.prepare(install.disk, manifest, kept)?;
+    download.prepare(install.disk, manifest, kept, supply)?;
     // Origins introduce the players of one payload to each other, and first installs need one that has most of the whole build.
     if download.payload != 0 && !kept.is_empty() {
         let whole = install.index().route_from(None, manifest.layout()).generations;

@@ -82,6 +82,6 @@ pub(in crate::transfer) fn find_again(
 impl Inventory {
     /// A key that was secret when this leftover was found agrees with it. Says whether it has a slot.
     pub(in crate::transfer) fn clear(&mut self, held: &Held) -> bool {
-        self.open.get_mut(&held.header().generation()).is_some_and(|partial| partial.clear(held))
+        self.partial_mut(held.header().generation()).is_some_and(|partial| partial.clear(held))
     }
 }

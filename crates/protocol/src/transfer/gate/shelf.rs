@@ -41,7 +41,7 @@ impl Gate {
         chosen: Vec<Held>,
         inventory: &mut Inventory,
     ) {
-        let room = (OPEN_MAX.saturating_sub(inventory.open.len()) * usize::from(FULL))
+        let room = (OPEN_MAX.saturating_sub(inventory.slotted_generations()) * usize::from(FULL))
             .saturating_sub(self.shelf.places.len());
         let free =
             backup::shelf_places(cx).filter(|it| !self.shelf.places.contains_key(it)).take(room);

@@ -1,6 +1,6 @@
 //! A player that is short of disk holds only a few generations at a time.
 
-use super::{FULL, Inventory, OPEN_MAX, State};
+use super::{Inventory, State};
 use crate::Output;
 use crate::context::Context;
 
@@ -19,7 +19,7 @@ impl Inventory {
     }
 
     pub(in crate::transfer) fn may_open(&self) -> bool {
-        self.open.len() + self.shelved.div_ceil(FULL.into()) < OPEN_MAX && self.room() > 0
+        !self.is_at_the_cap() && self.room() > 0
     }
 
     /// Gives up a decoded generation for good. Once all have come, the room is of no use to us,

@@ -5,7 +5,7 @@ use std::num::NonZero;
 use super::{Generation, Inventory, State};
 use crate::Stored;
 use crate::context::Context;
-use crate::store::{Held, Task};
+use crate::store::Task;
 use crate::transfer::partial::Partial;
 
 /// What we want of a generation.
@@ -38,6 +38,11 @@ impl Inventory {
             let is_busy =
                 self.vacating.contains(&generation) || self.borrowed.contains(&generation);
             let state = match (it.state, wish) {
+                (_, Wish::Fetch) if self.retired.contains_key(&generation) => {
+                    let partial = self.retired.remove(&generation).expect("it is retired");
+                    self.open.insert(generation, partial);
+                    State::Lacking
+                }
                 _ if is_busy => continue,
                 (State::Unwanted, _) if is_new => stored.into(),
                 // What was only kept has never been hashed, and its new owner waits to hear of that.
@@ -85,6 +90,10 @@ impl Inventory {
 
     /// Closes the generations that are no longer fetched, as soon as no job is at work on them.
     pub(crate) fn retire(&mut self, cx: &mut Context) {
+        let is_judged = |it: &Partial| it.waiting().next().is_none();
+        let judged =
+            Vec::from_iter(self.retired.iter().filter(|it| is_judged(it.1)).map(|it| *it.0));
+        judged.iter().for_each(|it| drop(self.retired.remove(it)));
         if self.retiring.is_empty() {
             return;
         }
@@ -102,7 +111,7 @@ impl Inventory {
         self.recount(cx);
     }
 
-    /// Its blocks that await a verdict go to memory, or a polluter could escape by a promotion.
+    /// Its blocks that await a verdict are [retired](super::retired). If it `is_carried` they lie in memory, and become spares.
     fn vacate(&mut self, cx: &mut Context, generation: u32, is_carried: bool) -> bool {
         if self.open.get(&generation).is_some_and(Partial::is_being_written)
             || self.is_being_read(generation)
@@ -110,11 +119,15 @@ impl Inventory {
             return false;
         }
         let partial = self.open.remove(&generation);
-        let blocks: Vec<Held> =
-            partial.iter().flat_map(Partial::waiting).map(|it| it.held.clone()).collect();
-        if is_carried || !blocks.is_empty() {
+        if is_carried {
+            let blocks =
+                partial.iter().flat_map(Partial::waiting).map(|it| it.held.clone()).collect();
             self.vacating.insert(generation);
             cx.work(Task::Vacate { generation, blocks });
+        } else if let Some(mut partial) = partial.filter(|it| it.waiting().next().is_some()) {
+            // What is still on its way finds no slot.
+            partial.requested = 0;
+            self.retired.insert(generation, partial);
         }
         self.begin_as(generation, State::Unwanted);
         true
@@ -138,11 +151,6 @@ impl Inventory {
         is_kept
     }
 
-    /// The generations that have blocks in their slots.
-    pub(crate) fn unfinished(&self) -> Vec<u32> {
-        self.open.keys().copied().collect()
-    }
-
     /// Whether it is whole, and that has been seen in this run.
     pub(crate) fn is_verified(&self, generation: u32) -> bool {
         self.is_whole(generation) && !self.generations[generation as usize].presumed
@@ -159,6 +167,7 @@ impl Inventory {
         self.state(generation) == Some(State::Unwanted)
             && !self.is_borrowed(generation)
             && !self.vacating.contains(&generation)
+            && !self.retired.contains_key(&generation)
     }
 
     fn begin_as(&mut self, generation: u32, state: State) {

@@ -109,3 +109,35 @@ fn over_a_year_a_peer_keeps_only_the_last_months_culprits() {
     }
     assert_eq!(swarm.peers[&BOB].count(|it| matches!(it, Event::Pardoned { .. })), 9);
 }
+
+/// Eve's proof has just lapsed. An amnesty that did not cover it has had her listed again in between.
+fn listed_again_and_lapsed() -> Swarm {
+    let game = release(0..3);
+    let mut swarm = Swarm::new(&game, 5);
+    expel(&mut swarm, EVE, &game);
+    let amnesty = Amnesty { from_ms: START_MS + DAY_MS, until_ms: START_MS + 2 * DAY_MS };
+    swarm.amend(40 * DAY_MS, |it| _ = it.keys_mut().amnesties.insert(amnesty));
+    swarm.publish();
+    swarm.run(2);
+    assert!(!lets_in(&mut swarm, ORIGIN, EVE));
+    swarm.amend(60 * DAY_MS, |_| {});
+    swarm.publish();
+    swarm.start(EVE, Role::Player, &game, |_| {});
+    swarm.run(2);
+    assert!(swarm.peers[&ORIGIN].proofs.is_empty());
+    swarm
+}
+
+#[test]
+fn a_peer_that_sees_a_proof_lapse_lets_its_culprit_in_though_a_later_log_names_it() {
+    assert!(lets_in(&mut listed_again_and_lapsed(), ORIGIN, EVE));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a log outlasts a proof")]
+fn so_does_a_peer_that_never_had_the_proof() {
+    let mut swarm = listed_again_and_lapsed();
+    swarm.player(BOB, &release(0..3), &[ORIGIN]);
+    swarm.run(2);
+    assert!(lets_in(&mut swarm, BOB, EVE), "known issue: a log outlasts a proof");
+}

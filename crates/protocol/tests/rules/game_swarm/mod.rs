@@ -1,7 +1,9 @@
 //! A game's swarm outlives its releases.
 
+mod dates;
 mod expulsions;
 mod lies;
+mod promotions;
 mod random;
 mod rig;
 mod secrecy;

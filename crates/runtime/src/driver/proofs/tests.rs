@@ -199,5 +199,34 @@ async fn late_proofs_are_kept_apart_and_no_journal_brings_back_one_that_was_drop
     let for_good = for_good.unwrap();
     for_good.recover().unwrap();
     assert!(for_good.culprits().unwrap().is_empty());
-    assert!(for_good.late().culprits_by_age().unwrap().iter().eq(culprits[1..].iter().rev()));
+    assert!(
+        for_good
+            .late()
+            .culprits_by_age()
+            .unwrap()
+            .iter()
+            .map(|it| &it.0)
+            .eq(culprits[1..].iter().rev())
+    );
+}
+
+#[test]
+fn an_amnesty_voids_a_proof_whose_file_another_node_has_deleted() {
+    use patchswarm_trust::{Amnesty, ChangeId, Draft, Game};
+
+    let (folder, studio) = (TempDir::new().unwrap(), Identity::from_bytes(&[1; 32]));
+    let game = Game::new(studio.id(), "kestrel");
+    let terms = Terms { game: Some(game.clone()), ..Terms::example(studio.id()) };
+    let release =
+        Manifest::sign_objects(&[Object::of(&PATCH)], b"", [0; 16], BLOCK_LEN, terms, &studio)
+            .unwrap();
+    let evidence = State::open(folder.path(), &release).unwrap().evidence().unwrap();
+    let kept = [(PeerId([2; 32]), Some(Date(5))), (PeerId([3; 32]), Some(Date(15)))];
+    let mut proofs =
+        Proofs::new(evidence.clone(), evidence.recover().unwrap(), Role::Origin, &kept);
+
+    let mut draft = Draft::new(game, ChangeId([1; 16]));
+    draft.keys_mut().amnesties.insert(Amnesty { from_ms: 10, until_ms: 20 });
+    let (pardoning, _) = release.with_ledger(&draft.sign(&studio, 20).unwrap());
+    assert_eq!(proofs.discard_void(&pardoning), [kept[1].0].into());
 }

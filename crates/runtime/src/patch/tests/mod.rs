@@ -160,7 +160,7 @@ impl Home {
         repair: bool,
     ) -> Result<(Source, Stored), Error> {
         let state = Arc::new(State::open(self.path(state), &patch.manifest)?);
-        Source::open(&self.path(GAME), repair, &patch.manifest, &identity(), &state, NEVER)
+        Source::open(&self.path(GAME), repair, &patch.manifest, &identity(), &state, None, NEVER)
             .map(Option::unwrap)
     }
 

@@ -49,7 +49,7 @@ impl Home {
     fn serve(&self, contents: &[&[u8]]) -> Result<(Source, Stored), Error> {
         let manifest = release(contents);
         let state = self.state("server", &manifest);
-        Source::open(&self.folder(), false, &manifest, &identity(), &state, NEVER)
+        Source::open(&self.folder(), false, &manifest, &identity(), &state, None, NEVER)
             .map(Option::unwrap)
     }
 
@@ -163,4 +163,32 @@ fn a_servers_folder_that_is_away_for_a_moment_is_waited_for() {
         });
         assert_eq!(bytes, OLD[0]);
     }
+}
+
+#[test]
+fn a_release_goes_on_with_what_a_withdrawn_one_has_gathered_of_their_objects() {
+    let home = Home::new();
+    let gathered = Arc::<crate::patch::Gathered>::default();
+    home.get(&[&[5; 10]]);
+    let open = |name, contents| {
+        let manifest = release(contents);
+        let (state, shared) = (home.state(name, &manifest), Some(gathered.clone()));
+        let source =
+            Source::open(&home.folder(), true, &manifest, &identity(), &state, shared, NEVER);
+        (source.unwrap().unwrap().0, manifest)
+    };
+    let ((old, _), (new, manifest)) = (open("old", &OLD), open("new", &NEW));
+    old.patch.home.disk.write(64, &[0xcd; 64]).unwrap();
+    old.step_aside();
+    drop(old);
+    fs::remove_dir_all(home.0.path().join("old")).unwrap();
+
+    let mut slot = [0; 64];
+    new.patch.home.disk.read(manifest.layout().offset(2) + 64, &mut slot).unwrap();
+    assert_eq!(slot, [0xcd; 64]);
+    for (generation, bytes) in (0..).zip(NEW) {
+        new.patch.home.disk.write(manifest.layout().offset(generation), bytes).unwrap();
+    }
+    assert!(matches!(new.save(NEVER), Ok(Attempt::Matched)));
+    home.assert_holds(&NEW);
 }

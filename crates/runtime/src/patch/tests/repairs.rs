@@ -267,7 +267,7 @@ fn a_seeder_with_no_copy_makes_the_folder_for_it() {
     let (home, patch) = (Home::new(), Published::file(noise(99)));
     let state = Arc::new(State::open(home.path("state"), &patch.manifest).unwrap());
     let path = home.path("public/payloads");
-    Source::open(&path, true, &patch.manifest, &identity(), &state, NEVER).unwrap();
+    Source::open(&path, true, &patch.manifest, &identity(), &state, None, NEVER).unwrap();
 }
 
 #[test]
