@@ -5,13 +5,20 @@ use std::path::{Component, Path, PathBuf};
 
 use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_runtime::{Error, Miss, is_url, without_password};
-use patchswarm_trust::Manifest;
+use patchswarm_trust::{Game, Manifest};
 use patchswarm_update::Release;
 
 /// The name of a plain patch's manifest in `--out`.
 pub(crate) const PATCH_MANIFEST: &str = "patch.manifest";
 /// The folder in a release's `--out` that web servers may hold.
 pub(crate) const PUBLIC: &str = "public";
+/// Ends the name of the ledger's copy beside a key.
+pub(crate) const KEY_COPY_EXTENSION: &str = "ledger";
+
+/// Where the copy of this game's ledger lies in a folder of keys.
+pub(crate) fn key_copy_in(folder: &Path, game: &Game) -> PathBuf {
+    folder.join(format!("{:.16}.{KEY_COPY_EXTENSION}", game.id()))
+}
 
 /// Fails if a file or a folder is named by a URL of any scheme, which would otherwise become a folder such as `s3:`.
 pub(crate) fn ensure_local(path: &Path) -> Result<(), crate::Error> {

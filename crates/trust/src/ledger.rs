@@ -29,6 +29,7 @@ mod releases;
 mod signed;
 mod table;
 
+pub use self::builds::SignedBuild;
 pub use self::channel::{ChannelState, Cohort, Imported, LastRollback};
 pub use self::channel_file::{ChannelFile, Followed, Hint};
 pub use self::draft::{Copies, Draft};

@@ -80,7 +80,7 @@ pub use ledger::{
     Access, Amnesty, ChangeId, ChannelFile, ChannelState, Cohort, Copies, Draft, Exit, Followed,
     GrantedKey, Hint, Imported, Keeper, KeptRelease, KeyRole, Keys, LISTED_MAX, LastRollback,
     Ledger, LedgerError, LedgerHead, LedgerId, Memory, NamedStore, NoReceipt, OpenPush, Past,
-    Provenance, Relation, ReleaseEntry, RosterOrigin, Servers, WayBack,
+    Provenance, Relation, ReleaseEntry, RosterOrigin, Servers, SignedBuild, WayBack,
 };
 pub use listing::{ENTRIES_MAX, Entry, EntryKind, Listing, ListingError, folded};
 pub use log::{LOG_PAGE_LEN, LogId, LogPages, LogPart};

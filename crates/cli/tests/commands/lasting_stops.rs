@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::{Launch, Process, free_port};
+use crate::harness::{BINARY, Launch, Process, free_port};
 use crate::named::Game;
 use crate::only_a_yes::waits;
 
@@ -204,17 +204,15 @@ fn a_repair_that_cannot_write_the_ledger_fails() {
     game.push("1.0", "live");
     let _origin = game.origin(&["live"]);
     game.launch.write("www/ledger", "rot");
-    let mut repair = game.command("repair");
-    let full = r#"#include <errno.h>
-        #include <string.h>
-        int renameat(int a, const char *from, int b, const char *to) {
-            if (!strcmp(to + strlen(to) - 6, "ledger")) return errno = ENOSPC, -1;
-            return syscall(SYS_renameat2, a, from, b, to, 0);
-        }
-        int rename(const char *from, const char *to) { return renameat(AT_FDCWD, from, AT_FDCWD, to); }"#;
-    game.launch.preload(&mut repair, full);
+    let mut repair = std::process::Command::new("sh");
+    repair.current_dir(game.launch.path("")).args([
+        "-c",
+        "trap '' XFSZ; ulimit -f 0; exec \"$0\" repair",
+        BINARY,
+    ]);
     let (code, said) = Process::spawn(repair).end();
-    assert_eq!(code == Some(0), game.read("ledger") != b"rot", "{said}");
+    assert!(code.is_some_and(|it| it != 0) && said.contains("ledger"), "{code:?}: {said}");
+    assert_eq!(game.read("ledger"), b"rot");
 }
 
 #[test]

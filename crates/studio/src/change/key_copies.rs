@@ -10,8 +10,7 @@ use patchswarm_runtime::files::{self, FileContext, Readers};
 use patchswarm_trust::{Game, Ledger, Relation};
 
 use super::{Purpose, Request};
-use crate::folders::key_copy_in;
-use crate::paths::folder_of;
+use crate::paths::{KEY_COPY_EXTENSION, folder_of, key_copy_in};
 
 type FileError = patchswarm_runtime::Error;
 
@@ -35,7 +34,7 @@ impl KeyCopies {
         let mut ledgers = Vec::new();
         for folder in &self.0 {
             for path in files::children(folder)? {
-                if path.extension().is_some_and(|it| it == "ledger") {
+                if path.extension().is_some_and(|it| it == KEY_COPY_EXTENSION) {
                     ledgers.extend(read(&path)?);
                 }
             }

@@ -10,11 +10,8 @@ use patchswarm_trust::{ChannelFile, Game, Ledger, Manifest, PatchId};
 use patchswarm_update::Release;
 
 use crate::given::{Channel, Located, is_a_channels_name};
-use crate::paths::{public_manifest, read_if_file};
+use crate::paths::{KEY_COPY_EXTENSION, public_manifest, read_if_file};
 use crate::{Error, import, site};
-
-/// Ends the name of the copy beside a key.
-const KEY_COPY_EXTENSION: &str = "ledger";
 
 /// A file that holds a ledger, or is to hold one.
 #[derive(Clone)]
@@ -41,11 +38,6 @@ pub(super) struct Fault {
     pub(super) error: Box<Error>,
     /// The release beside whose manifest the file lies.
     pub(super) release: Option<PatchId>,
-}
-
-/// Where the copy of this game's ledger lies in a folder of keys.
-pub(crate) fn key_copy_in(folder: &Path, game: &Game) -> PathBuf {
-    folder.join(format!("{:.16}.{KEY_COPY_EXTENSION}", game.id()))
 }
 
 /// The folder's channels, its copies beside a key, and the statements of the manifests in it. On a site those are

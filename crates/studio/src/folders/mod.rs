@@ -16,14 +16,14 @@ use std::time::Duration;
 use patchswarm_runtime::files;
 use patchswarm_trust::{ChangeId, Draft, Game, Hint, KeyRole, Ledger, Manifest, PatchId, PeerId};
 
-pub(crate) use self::copies::{Kind, LedgerCopy, is_a_release, key_copy_in};
+pub(crate) use self::copies::{Kind, LedgerCopy, is_a_release};
 pub(crate) use self::list::FolderList;
 pub use self::writing::Written;
 use self::{copies::Fault, list::Role};
 use crate::change::{Copies, Home, KeyCopies, Swap};
 use crate::given::{Channel, Given, Located};
 use crate::import::{self, Import, Mention};
-use crate::paths::{folder_of, public_manifest};
+use crate::paths::{folder_of, key_copy_in, public_manifest};
 use crate::store::NamedStore;
 use crate::{Error, OutOfReach, derived};
 

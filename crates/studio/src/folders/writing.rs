@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use patchswarm_runtime::{statement_location, withdrawal_location};
 use patchswarm_trust::{ChannelFile, Ledger, Statement};
 
-use super::copies::{self, Kind, LedgerCopy, is_a_release, key_copy_in};
+use super::copies::{self, Kind, LedgerCopy, is_a_release};
 use super::list::Role;
 use super::{Folders, Found, is_one_file};
 use crate::change::Swap;
 use crate::given::Located;
-use crate::paths::folder_of;
+use crate::paths::{folder_of, key_copy_in};
 use crate::{Error, OutOfReach, site};
 
 /// What a command has done to the studio's folders.

@@ -18,9 +18,8 @@ use patchswarm_update::Release;
 use self::site::Site;
 use super::{NamedError, NamedStore, channel_name};
 use crate::change::{Changed, Copies, Delivery, Home, KeyCopies, Purpose, Request, Swap, change};
-use crate::folders::key_copy_in;
 use crate::origin_keys::{SPARES_FILE, draw, origin_name, spares_in, spares_text};
-use crate::paths::folder_of;
+use crate::paths::{folder_of, key_copy_in};
 use crate::{Error, KeyError, derived, roster};
 
 /// A ledger's date never goes back, so one wrong clock would put off every expiry. `repair` resets a date that is

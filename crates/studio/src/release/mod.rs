@@ -14,9 +14,9 @@ use patchswarm_trust::{Game, PeerId, UnlockKey};
 use patchswarm_update::{Recipe, Release, Watcher};
 
 pub use self::summary::{Delta, Dropped, Summary};
-use crate::folders::{Folders, LedgerCopy, key_copy_in, note};
+use crate::folders::{Folders, LedgerCopy, note};
 use crate::launch::{Launch, LaunchOptions, Subject, ensure_absent};
-use crate::paths::{PUBLIC, folder_of, public_manifest};
+use crate::paths::{PUBLIC, folder_of, key_copy_in, public_manifest};
 use crate::{Error, base_note, in_clear};
 
 /// What goes into a release, whether `release` or `push` makes it. The fields are those of a [`Recipe`].

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::body::{Body, SignedKeys};
-use super::builds::Builds;
+use super::builds::{Builds, SignedBuild};
 use super::dates::EarlierDates;
 use super::entries::Entries;
 use super::error::LedgerError;
@@ -14,7 +14,7 @@ use super::history::{ChangeId, History};
 use super::keys::{Amnesty, KeyRole, Keys};
 use super::signed::Ledger;
 use super::table::{Branches, Side};
-use crate::{Game, Identity, Manifest, PatchId, PeerId, Statement};
+use crate::{Game, Identity, PatchId, PeerId, Statement};
 
 /// What a command has found of a game's ledger.
 #[derive(Clone, Copy, Debug)]
@@ -364,8 +364,8 @@ impl Draft {
 
     /// Stops every manifest of this release's build, if the release is withdrawn for good. A store that has been restored
     /// may no longer know the ids under which the build was signed again.
-    pub fn withdraw_the_build_of(&mut self, release: &Manifest) {
-        if self.withdrawal(release.id()).is_some() && !self.awaits_reissue(release.id()) {
+    pub fn withdraw_the_build_of(&mut self, release: &impl SignedBuild) {
+        if self.withdrawal(release.patch()).is_some() && !self.awaits_reissue(release.patch()) {
             self.withdrawn_builds.add(release);
         }
     }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::body::Body;
+use super::builds::SignedBuild;
 use super::channel::ChannelState;
 use super::entries::{OpenPush, Servers};
 use super::error::LedgerError;
@@ -16,9 +17,7 @@ use super::keys::{KeyRole, Keys};
 use super::reader::{Reader, append};
 use super::releases::KeptRelease;
 use crate::domain::{Derive, GamePart, Message};
-use crate::{
-    Deadline, Digest, Game, Identity, Manifest, PatchId, PeerId, Signature, Statement, Unlocking,
-};
+use crate::{Deadline, Digest, Game, Identity, PatchId, PeerId, Signature, Statement, Unlocking};
 
 /// The first bytes of a ledger's file, and those that every version of it will have.
 const FILE_LABEL: &[u8] = b"patchswarm ledger 2\n";
@@ -345,7 +344,7 @@ impl Ledger {
     }
 
     /// Whether this release's build is withdrawn for good, under this id or another.
-    pub fn has_withdrawn_the_build_of(&self, release: &Manifest) -> bool {
+    pub fn has_withdrawn_the_build_of(&self, release: &impl SignedBuild) -> bool {
         self.body().withdrawn_builds.has(release)
     }
 

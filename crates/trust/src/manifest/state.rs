@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use super::Manifest;
 use crate::{
-    ChannelState, Cohort, Draft, Followed, Game, KeyRole, Ledger, Memory, PatchId, PeerId,
-    Relation, Statement, UnlockKey, Unlocking,
+    ChannelState, Cohort, Digest, Draft, Followed, Game, KeyRole, Ledger, Memory, PatchId, PeerId,
+    Relation, SignedBuild, Statement, UnlockKey, Unlocking,
 };
 
 impl Manifest {
@@ -214,5 +214,19 @@ impl Manifest {
     fn under(&self, memory: Memory) -> Self {
         let statements = self.statements().cloned().collect();
         Self { memory: Some(Arc::new(memory)), ..self.clone() }.restated(statements)
+    }
+}
+
+impl SignedBuild for Manifest {
+    fn patch(&self) -> PatchId {
+        self.id()
+    }
+
+    fn build_salt(&self) -> super::Salt {
+        self.salt()
+    }
+
+    fn contents(&self) -> Option<(Digest, &[u8])> {
+        Some((self.file_hash(), self.index()?))
     }
 }
