@@ -15,6 +15,8 @@ An origin believed any answer of the web that did not admit to being a cache's. 
 
 That would have made the tutorial's `serve` wait for a person, so two more things attest. `serve` tries the store itself while it is unsure, since it has the settings and often the credentials. And each of the owner's changes in a store does: its link to the origin was open before its swap, and the swap proves that its ledger was the latest. A granted key's does not, since the origin may have lost its revocation. Nor does a change whose swap was in doubt, which may have landed before the link was opened.
 
+The rule changed the set-up of every test and script whose origin follows a URL with no direct one: each now vouches once. The lab's origins read the store through `--config`, or trust their disks for a plain patch, since no launch has an operator. A plain `get` of 1 MB on loopback took 0.60 to 0.76 s from an unsure origin and 0.60 to 1.04 s from a sure one, in three runs each on a busy machine.
+
 A Rust program that starts an origin's peer with no keeper still trusts its disk.
 
 ## What a command believes of an origin
