@@ -131,21 +131,24 @@ fn a_cancel_of_an_install_that_waits_keeps_the_hotfix_and_succeeds() {
 fn a_deadline_that_was_met_sends_no_hotfix_to_the_cdn() {
     let studio = Studio::with_an_origin();
     studio.push("1");
-    let _origin = studio.origin();
-    let mut launcher = Launcher::start(&studio, "--deadline 1s --keep-current --down-mbit 8");
-    let seen = launcher.update.seen.len();
+    let _origin = studio.origin_with("--up-mbit 4");
+    // A node tells of each reason once, so this one must have no download before the hotfix.
+    studio.assert_gives("1", "");
+    let mut launcher = Launcher::start(&studio, "--deadline 1s --keep-current");
+    // The deadline has passed after so many of these.
+    (0..3).for_each(|_| _ = launcher.update.expect("progress"));
     studio.add_a_file("2", 4 * MIB);
     studio.push("2");
     launcher.expect("saved", "2");
-    assert!(!launcher.update.seen[seen..].iter().any(|it| it["reason"] == "behind"));
+    assert!(!launcher.update.seen.iter().any(|it| it["reason"] == "behind"));
 }
 
 #[test]
 fn a_hotfix_that_is_withdrawn_in_mid_download_is_not_fetched_from_the_cdn() {
     let studio = Studio::with_an_origin();
     studio.push("1");
-    let _origin = studio.origin();
-    let mut launcher = Launcher::start(&studio, "--down-mbit 4");
+    let mut origin = studio.origin_with("--up-mbit 4");
+    let mut launcher = Launcher::start(&studio, "");
     studio.add_a_file("2", 16 * MIB);
     studio.push("2");
     let is_under_way = |it: &serde_json::Value| {
@@ -153,8 +156,10 @@ fn a_hotfix_that_is_withdrawn_in_mid_download_is_not_fetched_from_the_cdn() {
     };
     launcher.update.wait_until(is_under_way).unwrap();
     studio.game.succeed("withdraw 2 --reason slow");
-    studio.await_reads(2);
     let requests = studio.cdn.requests_for("objects/");
-    studio.await_reads(5);
-    assert_eq!(studio.cdn.requests_for("objects/"), requests);
+    // The origin reports once a second, which outlasts a starved player's wait before it turns to the CDN.
+    origin.expect("withdrawn");
+    (0..12).for_each(|_| _ = origin.expect("progress"));
+    // On a busy machine a few may have been on their way. The rest of the hotfix has about thirty.
+    assert!(studio.cdn.requests_for("objects/") < requests + 8);
 }

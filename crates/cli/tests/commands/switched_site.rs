@@ -94,10 +94,14 @@ impl Studio {
 
     /// It reads the store past the CDN.
     pub(crate) fn origin(&self) -> Process {
+        self.origin_with("")
+    }
+
+    pub(crate) fn origin_with(&self, options: &str) -> Process {
         let (Game { pin, launch, .. }, url) = (&self.game, &self.direct_url);
         let mut origin = self.game.start(&format!(
             "origin --follow {url}/live.channel --store origin --key keys/origin-0.key --publisher {pin} --json \
-             --no-http --listen 127.0.0.1:{}",
+             --no-http --listen 127.0.0.1:{} {options}",
             launch.port
         ));
         origin.expect("started");
