@@ -8,11 +8,12 @@
 //! | `server` | starts and stops a peer for each listed release |
 //! | `given` | the list, and the files, of a server that is given manifests |
 //! | `follow` | those of a server that follows channels, and fetches and deletes releases |
-//! | `named` | finds all the channels of a game in its ledger |
+//! | `named`, `site` | finds all the channels of a game in its ledger |
 //! | `sources`, `readers` | read each game's ledger for its [keeper](patchswarm_runtime::GameKeeper) |
 //! | `import` | takes up the withdrawals that earlier programs have kept |
 
 mod attesting;
+mod channels;
 mod config;
 mod error;
 mod follow;
@@ -21,6 +22,7 @@ mod import;
 mod named;
 mod readers;
 mod server;
+mod site;
 mod sources;
 mod state;
 
@@ -28,7 +30,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use patchswarm_runtime::Controls;
 
-pub use crate::config::{Channels, Config, Event, Given, MakeOptions, OriginConfig, Releases};
+pub use crate::channels::Channels;
+pub use crate::config::{Config, Event, Given, MakeOptions, OriginConfig, Releases};
 pub use crate::error::Error;
 pub use crate::named::NamedGame;
 
