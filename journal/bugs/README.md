@@ -41,6 +41,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 
 ## Forgers that go free
 
+- [An origin on a full disk bans no forger](an-origin-on-a-full-disk-bans-no-forger.md) (S1, open; found as new). A forger's account is not banned while no origin can save the proof. Left to try: have the service read the origin's convictions in memory too.
 - [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) (S2, partly mended; found as K8). A player shuts a polluter out on an origin's word, and fetches the proof later. When more than about 32 are convicted at once, their proofs get only a 32nd of a busy line, and nothing while the player is paused. If the player is meanwhile cut off from everyone who has a proof, or they all lose their disks, it lets that polluter in again 16 key intervals after the polluter calls. Far from the origins this can happen to a single proof, if its holders go within about an interval. A larger share for proofs would let attackers with spare tickets take as much from every download.
 - [A player that is cut off before its line has carried a proof lets that culprit in again](the-word-outruns-the-proofs.md) (S2, partly mended; found as K8, B36). A player that has shut a polluter out on an origin's word may be cut off from everyone who has the proof, before it has fetched that. It then lets the polluter in again 16 key intervals after the polluter calls.
 - [A polluter goes free if the only disk that had its bad block loses it](the-only-copy-of-a-bad-block-is-lost.md) (S2, no fix is possible; found as new). A polluter is not expelled for a bad block whose only receiver loses it before it is judged, by a power cut, a wipe or rot, or never comes back.
@@ -49,6 +50,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 
 ## Wrong clocks
 
+- [An origin's wrong clock stopped every right player](an-origins-wrong-clock-expired-a-channel.md) (S2, partly mended; found as new). If an origin has no time servers, and its clock was wrong from its start but fits the ledger's dates, right players take its time, and those with `--strict-clock` wait.
 - [A wrong clock is not refused while an origin's only true time server has nothing to second it](a-lone-true-time-server-is-not-believed.md) (S3, no fix is possible; found as new). If most of an origin's time servers are down or false, and the origin was frozen meanwhile or started with a wrong clock, wrong clocks are served until a majority is back or another origin is heard. No bad block passes for it.
 - [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) (S3, partly mended; found as K17). A peer with a wrong clock whose only way to an origin is a peer behind a NAT, which must call it, can trade blocks for longer than a key interval before it is refused. No bad block passes for it.
 - [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) (S3, no fix is possible; found as K17, C7). While no origin that knows the time can be found, a wrong clock is refused only if earlier stamps or keys show it. Promise 5e allows that, and no bad block passes for it.
@@ -59,7 +61,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 - [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) (S2, partly mended; found as new). Under the least `--down-mbit`, 0.032, blocks take under a quarter of the limit beside a crowd, and a player may get none for minutes. With a key interval of 500 ms it may get none even from a lone origin.
 - [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) (S2, open; found as K19f). After the only origin of a large patch starts, some blocks cannot be checked by the MAC, and are not passed on meanwhile. That lasts for one read of the patch at best: for 40 GB, from ten seconds to four minutes on a small, busy machine. For 150 GB it was four minutes on eight busy hyperthreads.
 - [While control messages filled a line, no block left it](control-messages-stopped-every-block.md) (S2, partly mended; found as new). If most peers are attackers who return as soon as they are expelled, a lone origin with under 1 Mbit/s has only about a tenth of its line left for blocks. Downloads then take several times as long. Neither longer entries in its log of culprits nor a larger share for blocks mended that.
-- [A player on a slow line can fall behind early, and finish long after the rest](a-slow-player-falls-behind-early.md) (S3, open; found as new). In a launch of a hundred real players, one or two on slow lines often finish 15% later than the rest, and once 55% later. That is worse than in 7b128498.
+- [A player can fall behind early, and finish long after the rest](a-slow-player-falls-behind-early.md) (S3, open; found as new). In a launch of a hundred real players, one or two often finish 15 to 55% later than the rest. That is worse than in 7b128498.
 - [Attackers that make a limited line seem full leave the player almost nothing](teasers-starve-a-limited-player.md) (S3, partly mended; found as new). Under a `--down-mbit` of less than 0.1, a player asks one sender at a time. An attacker that sends no block, but keeps the line looking full, can hold that turn for a minute. Allowing a second sender was tried, and at 0.05 Mbit/s no block came at all. Likewise, on a slow line that is full, a sender keeps its place as long as it delivers half of its share, so a quicker one waits for the time of three blocks. Strict turns mended that, but cost more than they gained.
 - [Attackers that really download can take much more than their share of the seeders' uplink](attackers-that-download-take-a-third.md) (S3, partly mended; found as K19 (j)). Attackers with thousands of tickets that download from every seeder took 30% of the seeders' uplink in a simulation, which could make a full launch miss its two hours. A list of seeders cuts that to about one patch for each ticket in each region.
 - [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) (S3, partly mended; found as B94). Attackers with many tickets who return as soon as they are expelled can take most of a line of 1 to 3 Mbit/s that others depend on, so that downloads take several times as long. Left to try: fewer blocks for new keys while culprits keep coming.
@@ -84,26 +86,32 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 - [An obstacle in a later part was met only after the game had been changed](a-later-parts-obstacle-is-met-after-the-change.md) (S3, partly mended; found as new). In a game with no record, an obstacle in a part that is being added is met only after the other parts have been updated. The game is then playable.
 - [`status` beside an update made it fail](status-beside-an-update-makes-it-fail.md) (S3, partly mended; found as new). On Windows, a `status` or `verify` that began before this program's first update of a game has no file to lock, and may write none. It can end that one update with exit code 6, as if the game were running. Run the update again.
 
+## Mistakes in a release
+
+- [With no store, `promote` does not compare a release with the one that it replaces](with-no-store-promote-compares-nothing.md) (S1, open; found as new). With no store, a promotion can delete or reset players' files, or replace the game with a tool, if its release was not made from the live one. Give the live channel to `release --base`.
+
 ## Servers
 
 - [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) (S3, partly mended; found as new). A seeder that calls the origins by a private address is relayed if it is the one that dials a player, or if its public address is a cloud's mapping and no signed list names it.
 
 ## Withdrawals and stolen keys
 
-- [An origin's disk and its source both lose a withdrawal](an-origins-disk-and-source-both-lose-a-withdrawal.md) (S1, no fix is possible; found as new). An origin confirms a withdrawn release if its disk and its source have both lost the withdrawal, and nobody in its reach knows of that. A plain patch's origin has only its disk, also for `get --confirmed`. That includes a new origin whose source never had the withdrawal, as in the studio's folder after a `withdraw` that was given only a URL and a key from elsewhere. Run `withdraw` again after a restore, and for a new origin.
+- [A revoked origin's thief is believed for ever](a-revoked-origins-thief-is-believed-for-ever.md) (S1, open; found as K11). Unless a game's channels expire, a player who reaches only the thief of a revoked origin's key believes it without end, and may install a withdrawn release. `init --valid` bounds that.
 - [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) (S1, no fix is possible; found as B81). After `revoke`, a player who has only an old manifest, and reaches only the thief of an origin's key, is still deceived. By a channel, that ends when the channel expires.
 - [The first release's program forgets a withdrawal](an-earlier-program-forgets-a-withdrawal.md) (S1, no fix is possible; found as B76). The very first release of patchswarm (5455195) knows no withdrawals, so going back to that program serves its withdrawn patches again.
 - [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) (S1, no fix is possible; found as B60). `get` saves a withdrawn patch if it reaches no origin, mirror or peer that knows of the withdrawal. `update` and `get --confirmed` do not.
+- [Anyone can read a private beta from the CDN](anyone-can-read-a-private-beta-from-the-cdn.md) (S2, open; found as K15). Anyone who can read one channel can download every release that is not sealed, a private beta's too.
 
 ## Nuisances
 
 - [After an upgrade, the unfinished parts of a download are set aside and fetched again](an-upgrade-sets-an-unfinished-download-aside.md) (S2, no fix is possible; found as new). If a program of version 1 began a `get`, its unfinished generations, up to 2 GiB, are copied to `OUTPUT.set-aside` and fetched again, and without room for that it ends with 8. `--repair` copies nothing.
 - [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) (S3, partly mended; found as new). A state folder keeps the proofs of every plain patch that it has fetched, up to 50 MB for each heavily attacked one.
+- [A log turns a key away after its proof has lapsed](a-log-outlasts-a-proof.md) (S3, partly mended; found as new). A peer that never had the proof, or was not running when it lapsed, turns the key away for 16 intervals from its first call.
 - [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) (S3, partly mended; found as B112). A game with no record pre-loads the whole build if one of the player's files is older than one of the game's, or if a file of the game's has another length. So does one with thousands of the player's files, if no long pause came before the first. Update it to the live release first, which gives it a record.
 - [An edit that keeps its file's time is moved aside unasked, where another edit stops `get`](an-edit-that-keeps-its-time-is-moved-aside.md) (S3, no fix is possible; found as new). An edit to a saved patch that puts the file's modification time back cannot be told from rot, so `get` or a seeder moves it to the `.set-aside` folder and repairs the file unasked. Nothing is lost.
 - [An update gave no `progress` between two downloads](no-progress-between-an-updates-downloads.md) (S3, open; found as new). An update reports no `progress` event before its first download, and so none at all if it has nothing to fetch. It repeats `phase` about once a second instead. Figures such as the number of expelled peers are known only once it has joined the swarm.
 - [An update is silent between two releases](an-update-is-silent-between-two-releases.md) (S3, partly mended; found as new). The command may print no `progress` for several seconds while it changes releases. A launcher should not take that for a hang.
-- [Four small faults of changeovers were seen in histories, and not traced](some-faults-of-changeovers-were-seen-once.md) (S3, open; found as new). An update that waits for the successor of a withdrawn release may go on fetching that from the CDN. Rarely, a launcher keeps such a release beyond its cap, a release that becomes live again gets a new upload budget, or a failing disk ends `--keep-current` with code 13.
+- [Four small faults of changeovers were seen in histories, and not traced](some-faults-of-changeovers-were-seen-once.md) (S3, open; found as new). Rarely, a launcher keeps a withdrawn release beyond its cap, a release that becomes live again gets a new upload budget, or a failing disk ends `--keep-current` with code 13.
 - [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) (S3, partly mended; found as new). `cancel` keeps a download that was copied or has lost its state folder, and says so. Unfinished blocks are random mixes that no hash vouches for, so without its record such a download cannot be told from a file of the player's.
 - [`get` refuses a saved output under an expired channel](get-refuses-a-saved-output-under-an-expired-channel.md) (S3, open; found as new). `get CHANNEL` exits with 13 once the channel has expired, even if its output is already whole. The output is left as it is. Renew the channel, or give the release's manifest.
 
@@ -112,15 +120,24 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | severity | what went wrong | found as |
 | --- | --- | --- |
 | S1 | [A Rust launcher misses a withdrawal behind a redirect](rust-misses-a-withdrawal-behind-a-redirect.md) | new |
+| S1 | [A Windows and a Linux command on one folder lost a hotfix](a-windows-and-a-linux-command-lost-a-hotfix.md) | new |
 | S1 | [A `promote` that waits its turn undoes the one before it](a-waiting-promote-undoes-a-promotion.md) | new |
+| S1 | [A `rollback` that is run again withdraws the good release too](a-repeated-rollback-withdraws-the-hotfix-too.md) | new |
 | S1 | [A backup's key withdraws past the original folder](a-backups-key-withdraws-past-the-original.md) | new |
+| S1 | [A ban was confirmed though its sync had failed](a-ban-was-confirmed-with-no-sync.md) | new |
+| S1 | [A beta forgets what the live release keeps and lets run](a-beta-forgets-what-live-keeps-and-lets-run.md) | new |
+| S1 | [A beta takes a file from the players with no `--drop`](a-beta-takes-a-file-from-live-players.md) | new |
 | S1 | [A borrowed mark keeps a bad release's file](a-borrowed-mark-keeps-a-bad-releases-file.md) | new |
+| S1 | [A build that was signed again on a lost fork outlives its withdrawal](a-build-signed-again-on-a-lost-fork-outlives-its-withdrawal.md) | K8 |
 | S1 | [A build without its data passes by an old ancestor](a-build-without-its-data-passes-by-an-old-ancestor.md) | new |
 | S1 | [A cache that ignores both `no-cache` and queries says yes to a withdrawn release](a-cache-that-ignores-queries-says-yes.md) | new |
 | S1 | [A cache that tells nothing says yes](a-silent-cache-says-yes.md) | B1 |
 | S1 | [A cache's yes outranked its server's 404](a-cached-yes-outranks-the-servers-404.md) | new |
 | S1 | [A cached redirect hid a new release](a-cached-redirect-hides-a-new-release.md) | new |
+| S1 | [A cached withdrawal hid the fix that the origins served](a-cached-withdrawal-hid-the-fix.md) | new |
 | S1 | [A channel of one game replaces another game](a-channel-of-one-game-replaces-another-game.md) | new |
+| S1 | [A command that has waited for an origin undoes a later one](a-waiting-promotion-undoes-a-hotfix.md) | new |
+| S1 | [A comment in the AWS files hid the next line](a-comment-in-the-aws-files-hid-the-next-line.md) | new |
 | S1 | [A confirmed withdrawal was lost with the next release's state folder](a-confirmed-withdrawal-is-lost-with-the-next-releases-state.md) | new |
 | S1 | [A copy from between a rollback and a second promotion takes a game back](a-copy-from-between-two-promotions-rolls-back.md) | new |
 | S1 | [A crash after the receipt forgets a withdrawal](a-crash-after-the-receipt-forgets-a-withdrawal.md) | new |
@@ -141,17 +158,25 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [A fork brings back a withdrawn build under a new id](a-fork-brings-back-a-withdrawn-build-under-a-new-id.md) | new |
 | S1 | [A full disk hides a withdrawal after a restart](a-full-disk-hides-a-withdrawal-after-a-restart.md) | new |
 | S1 | [A game that had been restored from a backup lost a pak while it was called ready](a-restored-game-was-rewritten-while-called-ready.md) | new |
+| S1 | [A granted key names its own origin, and outlives its revocation](a-granted-key-names-its-own-origin.md) | new |
 | S1 | [A handover during an update is forgotten](a-handover-during-an-update-is-forgotten.md) | new |
+| S1 | [A handover misses a derived key whose release was deleted](a-handover-misses-a-derived-key-whose-release-was-deleted.md) | new |
 | S1 | [A handover of an old copy of a channel rolls all players back](a-handover-of-an-old-copy-asks-no-mirror.md) | new |
 | S1 | [A handover only warns of derived origins' keys](a-handover-only-warns-of-derived-keys.md) | new |
+| S1 | [A handover signs what a thief gave only to an origin](a-handover-signs-what-a-thief-gave-only-to-an-origin.md) | new |
 | S1 | [A hit that repeated an inner cache's age said yes](a-hit-with-an-inner-caches-age-says-yes.md) | new |
 | S1 | [A hotfix beside a beta resets every player's settings](a-hotfix-beside-a-beta-resets-every-players-settings.md) | new |
 | S1 | [A hotfix of the old game took over a fetched release, and deleted a part](a-hotfix-takes-a-fetched-betas-parts.md) | new |
 | S1 | [A kept save did not follow its folder to a new spelling](a-kept-save-does-not-follow-its-folder.md) | new |
+| S1 | [A key that is given for its path is printed](a-key-that-is-given-for-its-path-is-printed.md) | new |
 | S1 | [A key that lies apart notes no copy, so `withdraw` misses production](a-new-key-apart-notes-no-copy.md) | new |
+| S1 | [A key that was handed over could still lift bans](the-service-took-a-former-keys-ledger.md) | new |
 | S1 | [A killed update was taken back to a tree that no release has](an-update-was-taken-back-to-a-wrong-tree.md) | new |
+| S1 | [A late unban undid a confirmed ban](a-late-unban-undid-a-ban.md) | new |
 | S1 | [A launcher was told that a good version was withdrawn, and that a deleted game was playable](a-games-state-was-wrong.md) | new |
 | S1 | [A leaked origin key came back by its address](a-leaked-origin-key-comes-back-by-its-address.md) | new |
+| S1 | [A lingering update missed the withdrawal of its own game](a-lingering-update-missed-its-own-withdrawal.md) | new |
+| S1 | [A lingering update reported a damaged game as saved](a-lingering-update-saved-a-damaged-game.md) | new |
 | S1 | [A link planted in a state folder made a peer overwrite any file](links-in-a-state-folder-were-written-through.md) | O1 |
 | S1 | [A link that became an empty folder stayed a link, and the game was called ready](link-stayed-where-a-release-has-an-empty-folder.md) | F5 |
 | S1 | [A link that had closed excused a withdrawal whose upload was cut short](a-closed-link-excused-a-cut-upload.md) | new |
@@ -161,6 +186,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [A manifest passes for a channel whose name has no suffix](a-manifest-passes-for-a-channel-with-no-suffix.md) | B70 |
 | S1 | [A name that changed only its spelling was deleted, on disks that fold names](update-deleted-a-respelled-name.md) | F6 |
 | S1 | [A neighbour that an update had had long ago excused a withdrawal that was cut short](an-old-link-excused-a-cut-withdrawal.md) | new |
+| S1 | [A new channel is built on a private beta, or on a sealed pre-load](a-new-channel-is-built-on-a-private-beta.md) | new |
 | S1 | [A new channel revives a retired renewal key](a-new-channel-revives-a-retired-renewal-key.md) | new |
 | S1 | [A new file that was changed with its times kept was called ready](a-staged-file-was-changed-with-its-times-kept.md) | new |
 | S1 | [A new file that was taken away during the last check was installed as zeros](a-quarantined-file-was-installed-as-zeros.md) | new |
@@ -168,11 +194,13 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [A new origin passes over a site that is not mounted](a-new-origin-passes-over-an-unmounted-site.md) | new |
 | S1 | [A new part takes files from players who have chosen other parts](a-new-part-takes-files-from-players-unannounced.md) | new |
 | S1 | [A new publisher's key keeps the stolen renewal key](a-new-publisher-key-keeps-the-stolen-renewal-key.md) | new |
+| S1 | [A new server erased the bans when the rules were lost](a-new-server-erased-the-bans.md) | new |
 | S1 | [A part that was not chosen stayed in the game at its old version](an-unchosen-part-stays-at-the-old-version.md) | new |
 | S1 | [A pattern that matches nothing is taken in silence](a-pattern-that-matches-nothing-is-taken-silently.md) | new |
 | S1 | [A peer that had kept an amendment never tried the manifest's own address again](an-origin-that-was-moved-back-was-not-found.md) | new |
 | S1 | [A planted `.patchswarm` made `update` write to any file outside the install](update-trusted-its-own-folder.md) | F7, O1 |
 | S1 | [A played copy with no sign of play moves a player's save](a-played-copy-moves-a-players-save.md) | B2 |
+| S1 | [A pre-load is the whole game beside an old channel](a-pre-load-is-the-whole-game-beside-an-old-channel.md) | new |
 | S1 | [A pre-load lets a stale channel take a game back](a-pre-load-lets-a-stale-channel-roll-back.md) | new |
 | S1 | [A pre-load replaces its own sealed fix](a-pre-load-replaces-its-own-sealed-fix.md) | new |
 | S1 | [A pre-load's choice of parts deleted parts of the live game](a-pre-loads-parts-delete-the-old-games-parts.md) | new |
@@ -180,31 +208,46 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [A pre-load's parts outranked the player's later choice](a-fetch-outranks-the-players-later-choice.md) | new |
 | S1 | [A private base that was taken off staging goes to production in clear](a-pruned-staging-site-shows-a-sealed-releases-base.md) | new |
 | S1 | [A promotion changed the game after `playable`](a-promotion-changes-the-game-after-playable.md) | new |
+| S1 | [A proxy's 404 was taken for a missing file](a-proxys-404-was-a-missing-file.md) | new |
+| S1 | [A push from Windows stops the game from running](a-push-from-windows-stops-the-game-from-running.md) | new |
+| S1 | [A push gives the retired key an origin again](a-push-gives-the-retired-key-an-origin-again.md) | new |
+| S1 | [A push that is run again undoes a hotfix](a-retried-push-undoes-a-hotfix.md) | new |
+| S1 | [A push with older settings opens a closed game](older-settings-open-a-closed-game.md) | new |
 | S1 | [A quick mirror installed a release whose withdrawal lay on that mirror](a-mirror-outran-the-withdrawal.md) | O10 |
 | S1 | [A quick update called an edited file ready](quick-calls-an-edited-file-ready.md) | new |
+| S1 | [A read beside a write kept a server from writing its rules back](a-read-beside-a-write-hid-a-restore.md) | new |
 | S1 | [A read error made a half updated game ready as the old version](a-read-error-made-a-mixed-game-ready.md) | new |
 | S1 | [A record that could not be read, or had rotted, left the old version's files in the game](an-unread-record-left-a-mixed-game.md) | new |
 | S1 | [A refusal behind a signed link sent players back to the old site](a-refusal-sends-players-back-to-the-old-site.md) | new |
 | S1 | [A release that came first and under `--also` too lost the withdrawal in its folder](a-release-listed-twice-lost-its-withdrawal.md) | new |
+| S1 | [A release that only added files, or a later part, changed the game without its launcher's consent](some-changes-were-made-without-the-launchers-consent.md) | new |
 | S1 | [A release that was withdrawn between an update's download and its commit was installed](a-withdrawal-after-the-download-was-missed.md) | new |
 | S1 | [A release that was withdrawn while its update was paused was installed](a-withdrawal-during-a-pause-was-missed.md) | new |
+| S1 | [A release whose manifest the store has lost cannot be withdrawn](a-release-whose-manifest-the-store-has-lost-cannot-be-withdrawn.md) | new |
 | S1 | [A removed mirror is asked without its token](a-removed-mirror-is-asked-without-its-token.md) | new |
 | S1 | [A renamed part was deleted by a later release](a-renamed-part-is-deleted-later.md) | new |
 | S1 | [A renewal lets a stale channel take a game back](a-stale-channel-rolls-back-after-a-renewal.md) | new |
+| S1 | [A repeated `revoke` stops an earlier key of that name](a-repeated-revoke-stops-an-earlier-key-of-that-name.md) | new |
 | S1 | [A restart deleted what had been made of a later part](a-restart-deletes-a-later-parts-download.md) | new |
 | S1 | [A restart deletes the live release](a-restart-deletes-the-live-release.md) | new |
 | S1 | [A restarted origin looks for withdrawals in the wrong place](a-restarted-origin-looks-for-withdrawals-in-the-wrong-place.md) | new |
 | S1 | [A restarted origin missed a withdrawal behind a redirect](a-restarted-origin-misses-a-withdrawal-behind-a-redirect.md) | new |
 | S1 | [A restarted origin that copies a fix hides a withdrawal](a-restarted-origin-that-copies-a-fix-hides-a-withdrawal.md) | new |
+| S1 | [A resting launcher's state missed lost files, missing parts and a withdrawal](a-resting-launchers-state-was-out-of-date.md) | new |
 | S1 | [A restore in place kept an origin's vouch](a-restore-in-place-keeps-a-vouch.md) | new |
 | S1 | [A restored origin keeps a vouch under `--also`](a-restored-origin-keeps-a-vouch-under-also.md) | new |
 | S1 | [A resumed `get` whose download was whole saved a withdrawn patch](a-resumed-download-was-saved-unasked.md) | new |
 | S1 | [A resumed download did not ask an origin that it heard had moved](a-resumed-download-did-not-follow-a-moved-origin.md) | new |
+| S1 | [A resumed update installed a rollout that had been stopped](a-resumed-update-installed-a-stopped-rollout.md) | new |
 | S1 | [A retired key still speaks for its releases](a-retired-key-still-speaks-for-its-releases.md) | B82 |
 | S1 | [A retired publisher's key still makes an origin](a-retired-publisher-key-still-makes-an-origin.md) | new |
+| S1 | [A rollback after a withdrawal does nothing, and succeeds](a-rollback-after-a-withdrawal-does-nothing.md) | new |
 | S1 | [A rollback deletes a part that only a fetch left out](a-rollback-deletes-a-part-that-only-a-fetch-left-out.md) | new |
 | S1 | [A rollback from another folder misses an origin](a-rollback-from-another-folder-misses-an-origin.md) | new |
 | S1 | [A rollback in the other order withdraws the good release](a-rollback-in-the-other-order-withdraws-the-good-release.md) | B122 |
+| S1 | [A rollback skips the hotfix that was live before](a-rollback-skips-the-hotfix-that-was-live-before.md) | new |
+| S1 | [A rollback succeeded though every sync of the store had failed](a-rollback-succeeded-with-no-sync.md) | new |
+| S1 | [A rollback that exits with 5 for a lost manifest does not stand](a-rollback-stops-at-a-lost-manifest.md) | new |
 | S1 | [A rollback with no record kept the withdrawn release's files](a-rollback-with-no-record-keeps-the-withdrawn-releases-files.md) | new |
 | S1 | [A rotten manifest in `--out` hides the note of copies from `withdraw`](a-rotten-manifest-hides-the-note-of-copies.md) | new |
 | S1 | [A rotten note let a withdrawn release into an untouched game](a-rotten-note-lets-a-withdrawn-release-in.md) | new |
@@ -213,21 +256,29 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [A running origin passed over a damaged withdrawal in silence](a-running-origin-passed-over-a-damaged-withdrawal.md) | new |
 | S1 | [A running player never looked beside a manifest that was a file](a-running-player-never-looked-beside-a-manifest-file.md) | new |
 | S1 | [A sealed hotfix deleted the pre-load, and a part of the game](a-sealed-hotfix-deletes-the-pre-load-and-a-part.md) | new |
+| S1 | [A sealed release cannot be unlocked after a handover and a revocation](a-sealed-release-cannot-be-unlocked-after-a-handover-and-a-revocation.md) | new |
 | S1 | [A sealed release on a private base is published in clear](a-sealed-release-on-a-private-base-is-published-in-clear.md) | new |
 | S1 | [A sealed release that was copied over its private base shows that base](a-sealed-release-over-its-base-shows-the-base.md) | new |
 | S1 | [A sealed release's `--exclude` leaves out a hotfix's new file](a-sealed-releases-exclude-drops-a-hotfixs-file.md) | new |
 | S1 | [A sealed release's `--keep` holds a hotfix back](a-sealed-releases-keep-stops-a-hotfix.md) | new |
+| S1 | [A second site's import drops what the former key signed](a-second-sites-import-drops-what-the-former-key-signed.md) | new |
 | S1 | [A second withdrawal hides the first on a mirror](a-second-withdrawal-hides-the-first-on-the-mirror.md) | new |
 | S1 | [A secret key in an env file is released](a-secret-key-in-an-env-file-is-released.md) | new |
+| S1 | [A seeder kept the old CDN's list, and served banned accounts](a-seeder-kept-the-old-cdns-list.md) | new |
 | S1 | [A seeder that had missed a move could not tell the origin of a withdrawal](a-withdrawal-came-without-the-origins-address.md) | new |
 | S1 | [A seeder that was killed in a repair later overwrote whatever was put at its path](a-killed-seeder-overwrote-a-newer-build.md) | F10, K2 |
 | S1 | [A seeder without the live release is healthy](a-seeder-without-the-live-release-is-healthy.md) | new |
+| S1 | [A server that restarted while the CDN was down forgot its bans](a-restarted-server-forgot-its-bans.md) | new |
+| S1 | [A server that was cut off from the records gave a revoked seeder tickets](a-cut-off-server-gave-a-revoked-seeder-tickets.md) | new |
 | S1 | [A server with `--also` served a withdrawn release again, and forgot its culprits](also-forgot-withdrawals-and-culprits.md) | O2 |
+| S1 | [A server with a slow clock gave tickets for expired tokens](the-service-went-by-a-wrong-clock.md) | new |
 | S1 | [A short outage of the web installs a release that is no longer live](a-web-hiccup-installs-a-release-that-is-no-longer-live.md) | new |
 | S1 | [A slow `amend` overwrote a withdrawal's file](a-slow-amendment-overwrote-a-withdrawal.md) | new |
 | S1 | [A slow clock believes an expired channel](a-slow-clock-believes-an-expired-channel.md) | B57 |
 | S1 | [A slow clock lets a stale channel take a game back](a-stale-channel-rolls-back-a-slow-clock.md) | new |
 | S1 | [A slow mirror hid a withdrawal from an update](a-slow-mirror-hid-a-withdrawal.md) | new |
+| S1 | [A slow push undoes a hotfix from a runner whose clock is behind](a-slow-push-undoes-a-hotfix-from-a-clock-that-is-behind.md) | new |
+| S1 | [A small dropped script that a backup puts back stays](a-small-dropped-script-that-is-put-back-stays.md) | new |
 | S1 | [A source at `--listen [::]:PORT` was no longer reached over IPv4](a-source-at-every-ipv6-address-lost-ipv4.md) | new |
 | S1 | [A staging site that is no longer followed goes live](a-staging-site-that-is-no-longer-followed-goes-live.md) | new |
 | S1 | [A stale channel installs a release that was rolled back](a-stale-channel-installs-a-release-that-was-rolled-back.md) | B68 |
@@ -237,7 +288,10 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [A stale channel takes back what another channel has installed](a-stale-channel-undoes-another.md) | new |
 | S1 | [A stale manifest takes back a game that has no record](a-lost-record-lets-a-stale-manifest-roll-back.md) | new |
 | S1 | [A stopped release leaves a sealed base's bytes readable](a-stopped-release-leaves-a-sealed-base-readable.md) | new |
+| S1 | [A thief's `--keep` outlives the revocation](a-thiefs-patterns-outlive-the-revocation.md) | new |
+| S1 | [A tool that is promoted by a slip replaces the game](a-promoted-tool-replaces-the-game.md) | new |
 | S1 | [A tool that shares an installer with the game deletes it](a-tool-with-a-shared-installer-deletes-the-game.md) | new |
+| S1 | [A trial import hides later withdrawals](a-trial-import-hides-later-withdrawals.md) | new |
 | S1 | [A umask hid a withdrawal from the web server](a-umask-hid-a-withdrawal.md) | new |
 | S1 | [A user's file named `room` in a state folder is destroyed](a-file-named-room-is-destroyed.md) | new |
 | S1 | [A volume that dropped out for a moment made an origin overwrite its sound file](an-outage-passed-for-rot.md) | new |
@@ -268,10 +322,16 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [An add-on that was made with a base deletes the game](an-add-on-with-a-base-deletes-the-game.md) | new |
 | S1 | [An added origin's key comes back with the same build](a-leaked-added-origins-key-comes-back-with-the-same-build.md) | new |
 | S1 | [An amnesty left the bans that its proofs had caused](an-amnesty-left-the-bans.md) | new |
+| S1 | [An amnesty lifts no ban in an imported release](an-amnesty-lifts-no-ban-in-an-imported-release.md) | new |
+| S1 | [An amnesty missed one of an origin's nodes](an-amnesty-missed-one-of-an-origins-nodes.md) | new |
+| S1 | [An early hash could be older than its stated window](an-early-hash-could-outlast-its-window.md) | new |
 | S1 | [An edit that came while a repair was setting the old bytes aside was lost](an-edit-during-a-copy-was-lost.md) | new |
 | S1 | [An edit that kept the file's time was overwritten unasked](an-edit-that-kept-the-time-was-lost.md) | K3 |
 | S1 | [An editor's release that has a base deletes the game](an-editor-with-a-base-deletes-the-game.md) | new |
+| S1 | [An emptied key set left the stolen key valid](an-emptied-key-set-was-ignored.md) | new |
+| S1 | [An empty mount point passed for an empty store](an-empty-mount-point-passed-for-a-store.md) | new |
 | S1 | [An empty note counts as a vouch](an-empty-note-counts-as-a-vouch.md) | new |
+| S1 | [An import forgets an added origin](an-import-forgets-an-added-origin.md) | new |
 | S1 | [An install mixes up two channels of one name](an-install-mixes-up-two-channels-of-one-name.md) | new |
 | S1 | [An install undoes a rollback that it has seen](an-install-undoes-a-rollback-that-it-has-seen.md) | new |
 | S1 | [An old pak that was copied back was called right](an-old-pak-that-is-copied-back-is-called-right.md) | B72 |
@@ -283,17 +343,24 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [An origin gives private channels to strangers](an-origin-gives-private-channels-to-strangers.md) | new |
 | S1 | [An origin hands production the staged release](an-origin-hands-production-the-staged-release.md) | new |
 | S1 | [An origin mixes up two channels of one name](an-origin-mixes-up-two-channels-of-one-name.md) | new |
+| S1 | [An origin on a full disk forgets a withdrawal, and stays sure](an-origin-on-a-full-disk-forgets-a-withdrawal-and-stays-sure.md) | new |
 | S1 | [An origin on a new machine says yes to a withdrawn release](an-origin-with-an-empty-disk-says-yes.md) | B3 |
 | S1 | [An origin served on beside a withdrawal that had not been renamed](a-statement-was-found-only-once-renamed.md) | new |
 | S1 | [An origin that began to follow a channel forgot its memory of the game](an-origin-that-began-to-follow-forgot-its-memory.md) | new |
 | S1 | [An origin that follows no channel let `renew` undo a promotion](an-origin-that-follows-nothing-lets-renew-undo-a-promotion.md) | new |
 | S1 | [An origin that starts to follow forgets a withdrawal](an-origin-that-starts-to-follow-forgets-a-withdrawal.md) | new |
+| S1 | [An origin that was cut off from the records served a banned account](a-cut-off-origin-served-a-banned-account.md) | new |
 | S1 | [An origin that was down does not learn of a withdrawal that only players had](nobody-is-left-to-tell-an-origin.md) | new |
+| S1 | [An origin that was once started by hand trusts a restored disk](an-origin-that-was-once-started-by-hand-trusts-a-restored-disk.md) | new |
 | S1 | [An origin with an IPv6 address was out of reach once another had a name or an IPv4 address](an-ipv6-origin-beside-others-was-out-of-reach.md) | new |
 | S1 | [An origin with an empty state folder served a withdrawn patch, beside seeders that knew](a-new-origin-was-not-told-of-a-withdrawal.md) | new |
+| S1 | [An origin's disk and its source both lose a withdrawal](an-origins-disk-and-source-both-lose-a-withdrawal.md) | K4 |
 | S1 | [An origin's yes beats a withdrawal on the web](an-origins-yes-beats-a-withdrawal-on-the-web.md) | B58 |
 | S1 | [An outage of reads emptied a download](an-outage-of-reads-empties-a-download.md) | B117 |
+| S1 | [An unbanned key that forged again was never banned](an-unbanned-key-was-never-banned-again.md) | new |
+| S1 | [An unmounted share became records with no bans](an-unmounted-share-became-empty-records.md) | new |
 | S1 | [An unreadable note of a withdrawal was ignored](an-unreadable-note-of-a-withdrawal-was-ignored.md) | new |
+| S1 | [An update during play could end without installing, fail, or lose a pre-load](an-update-during-play-ended-wrongly.md) | new |
 | S1 | [An update installed a withdrawn release beside a seeder that knew](the-last-look-asked-no-seeder.md) | new |
 | S1 | [An update that had failed just before its first change later installed a withdrawn release](an-untouched-game-counted-as-begun.md) | new |
 | S1 | [An update that had nothing left to fetch installed a withdrawn release](an-update-with-nothing-to-fetch-asked-nobody.md) | new |
@@ -309,6 +376,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [Another user's file became the output, and another user's folder was stranded by a repair](another-users-partial-became-the-output.md) | new |
 | S1 | [Any admission key lets an empty origin say yes](any-admission-key-lets-an-empty-origin-say-yes.md) | new |
 | S1 | [Blank `parts` deleted every part, through the library](blank-parts-delete-every-part-through-the-library.md) | new |
+| S1 | [Compose kept the old join token and certificate](compose-kept-the-old-join-token.md) | new |
 | S1 | [Exit code 14 called a withdrawn release playable](exit-14-calls-a-withdrawn-release-playable.md) | new |
 | S1 | [Failed reads cut off a journal of proofs, or let a rotten key replace its spare](read-errors-spoiled-a-state-folder.md) | new |
 | S1 | [In Node, a `publisher` that was inherited or a getter was silently no pin](node-dropped-an-inherited-pin.md) | new |
@@ -329,11 +397,16 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [One failed look at a file let `promote --copy` publish a sealed release's private base](a-failed-look-publishes-a-sealed-releases-base.md) | new |
 | S1 | [One flipped bit in an origin's state folder undid a withdrawal](rot-undid-a-kept-withdrawal.md) | new |
 | S1 | [One game's handover signs for every game](one-games-handover-signs-for-every-game.md) | new |
+| S1 | [One hand-signed list kept bans and seeders from the other channels](one-hand-signed-list-stopped-the-others.md) | new |
 | S1 | [One mod made a save pass for an old version's file](a-save-at-a-once-shipped-path-is-moved.md) | B65 |
 | S1 | [One read error at a start deleted an origin's only proof](a-read-error-deleted-a-proof.md) | J1 |
+| S1 | [Other commands take a rollout's players back](other-commands-take-a-rollouts-players-back.md) | new |
 | S1 | [Overlapping jobs undo a hotfix](overlapping-jobs-undo-a-hotfix.md) | new |
+| S1 | [Players were counted under the release that they began with](players-were-counted-under-the-release-that-they-began-with.md) | new |
 | S1 | [Putting back a staged pak overwrote a file that the player had just put there](putting-back-a-pak-overwrote-a-file.md) | F8 |
+| S1 | [Records in the game's public bucket were accepted](public-records-were-accepted.md) | new |
 | S1 | [Renewing an old copy of a channel undoes a promotion](a-renewal-of-another-copy-undoes-a-promotion.md) | B75 |
+| S1 | [Restored rules undid a ban that a server held](restored-rules-undid-a-ban.md) | new |
 | S1 | [Running `withdraw` again, as advised, withdraws the good release](withdraw-run-again-withdraws-the-good-release.md) | new |
 | S1 | [Saves stayed behind if a folder was there under both spellings](saves-stay-behind-if-both-spellings-are-there.md) | B77 |
 | S1 | [Secret keys could end up in what is published](secret-keys-were-published.md) | O9 |
@@ -384,18 +457,30 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [`installed` called a game ready that an update had found to be gone](a-game-that-was-gone-was-called-ready.md) | new |
 | S1 | [`installed` said ready after `verify` had found damage](installed-says-ready-after-verify-found-damage.md) | B73 |
 | S1 | [`no-cache` kept a player from getting past a cache](no-cache-keeps-a-player-from-getting-past-a-cache.md) | new |
+| S1 | [`playable` and `outdated` forgot the disk during an update](a-launchers-state-stood-still-during-an-update.md) | new |
+| S1 | [`playable` and `setPlaying` did not follow the real moment of the commit](the-play-button-did-not-follow-the-commit.md) | new |
 | S1 | [`promote` makes a release live with a damaged object](promote-keeps-a-damaged-object.md) | B71 |
 | S1 | [`promote` makes a withdrawn release live on a site that was lost](promote-trusts-its-own-missing-site.md) | new |
 | S1 | [`promote` misses a withdrawal beside another copy of the key](promote-misses-a-withdrawal-beside-another-key.md) | new |
 | S1 | [`promote` publishes a private channel's password](promote-publishes-a-private-channels-password.md) | new |
 | S1 | [`promote` takes a release from a channel of the retired key](promote-takes-a-channel-of-the-retired-key.md) | new |
+| S1 | [`prune` deletes a release that is promoted by its manifest meanwhile](prune-deletes-a-release-that-is-promoted-by-its-manifest.md) | new |
+| S1 | [`prune` deletes a running push's base after a revocation](prune-deletes-a-pushs-base-after-a-revocation.md) | new |
+| S1 | [`prune` skips the grace after a push from a clock that is behind](prune-skips-the-grace-after-a-clock-that-is-behind.md) | new |
 | S1 | [`publish` signed a mix of two versions](publish-signed-a-mix.md) | new |
+| S1 | [`push` ships the service's tokens to players](push-ships-the-operators-token.md) | new |
 | S1 | [`release` overwrote the payloads of an earlier release](release-overwrote-earlier-payloads.md) | new |
 | S1 | [`release` signed a file cut short if it grew meanwhile](release-signed-a-growing-file.md) | F9 |
 | S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new |
+| S1 | [`repair` in a new store undoes later changes of keys](repair-in-a-new-store-undoes-later-changes-of-keys.md) | new |
+| S1 | [`repair` misses an origin that the backup does not know](repair-misses-an-origin-that-the-backup-does-not-know.md) | new |
+| S1 | [`repair` succeeds though it could not write the ledger](repair-succeeds-though-it-could-not-write-the-ledger.md) | new |
+| S1 | [`revoke` overwrites the admission key of another game](revoke-overwrites-the-admission-key-of-another-game.md) | new |
 | S1 | [`revoke` signs a thief's release again](revoke-signs-a-thiefs-release-again.md) | new |
 | S1 | [`status` believed a stale cache](status-believes-a-stale-cache.md) | new |
+| S1 | [`status` called a withdrawn game up to date](status-called-a-withdrawn-game-up-to-date.md) | new |
 | S1 | [`status` keeps a handover from an install](status-keeps-a-handover-from-an-install.md) | new |
+| S1 | [`status` left an install with no lot out of a rollout](status-left-an-install-with-no-lot-out-of-a-rollout.md) | new |
 | S1 | [`unlock` gives out the key of a release whose withdrawal was confirmed](unlock-gives-out-the-key-of-a-confirmed-withdrawal.md) | new |
 | S1 | [`unlock` takes an origin's silence for no withdrawal](unlock-gives-out-a-withdrawn-releases-key.md) | B78 |
 | S1 | [`update --linger` forgot a withdrawal that it had just been told of](a-lingering-update-forgot-a-withdrawal.md) | new |
@@ -413,10 +498,14 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [`withdraw` misses copies that `promote` made](withdraw-misses-copies-that-promote-made.md) | new |
 | S1 | [`withdraw` moved another release's withdrawal away](withdraw-moved-another-releases-withdrawal-away.md) | new |
 | S1 | [`withdraw` passed over the address that the release lists](withdraw-passed-over-an-origins-listed-address.md) | new |
+| S1 | [`withdraw` says that an origin has it which has not](withdraw-says-that-an-origin-has-it-which-has-not.md) | new |
 | S1 | [`withdraw` skips a public folder that has no statement](withdraw-skips-an-earlier-formats-public-folder.md) | new |
 | S1 | [`withdraw` succeeds though the web folder was not written](withdraw-succeeds-though-the-web-folder-was-not-written.md) | new |
+| S1 | [`withdraw` takes a granted key while the store is down](withdraw-takes-a-granted-key-while-the-store-is-down.md) | K16 |
+| S1 | [`withdraw` tells no origin in some outages of the store](withdraw-tells-no-origin-in-some-outages-of-the-store.md) | new |
 | S1 | [`withdraw` with a key in a folder of its own misses the release's other sites](withdraw-with-the-new-key-misses-copies.md) | new |
 | S2 | [1,100 tickets could keep an isolated peer from its only way in](guest-queue-shuts-out.md) | K12 |
+| S2 | [A 65th release restarted a server's node for ever](a-65th-release-restarted-the-node.md) | new |
 | S2 | [A Rust launcher gets no yes behind a redirect](rust-gets-no-yes-behind-a-redirect.md) | new |
 | S2 | [A URL's token showed on the dashboard and in logs](a-urls-token-shows-on-the-dashboard-and-in-logs.md) | new |
 | S2 | [A `cancel` after a `stop` said that it had deleted the download](cancel-after-stop-says-deleted.md) | new |
@@ -429,12 +518,14 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [A caller aims a player's probes at any IPv6 address](a-caller-aims-probes-at-any-ipv6-address.md) | new |
 | S2 | [A caller with no ticket could stop a peer from dialling anyone but origins](stranger-says-full.md) | L4 |
 | S2 | [A cancelled fetch takes back the game's choice of parts](a-cancelled-fetch-of-the-same-release-takes-back-parts.md) | new |
+| S2 | [A change after 90 quiet days, or a game's first, freed yesterday's polluters](a-change-after-a-quiet-time-freed-recent-polluters.md) | new |
 | S2 | [A change of release made a player forget its seeders](a-hotfix-makes-a-player-forget-its-seeders.md) | new |
 | S2 | [A channel on an absent share stranded a half updated game](an-absent-share-strands-a-half-updated-game.md) | new |
 | S2 | [A check of a beta deleted the live release that had been fetched beside it, and took its parts](a-check-of-a-beta-deletes-a-fetched-step-back.md) | new |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 |
 | S2 | [A clock that was wrongly called synchronised outranked all evidence](a-synchronised-clock-was-trusted-too-far.md) | new |
 | S2 | [A colluder could keep a witness from every holder, by giving a forwarder the case first](a-planted-case-swallowed-the-true-one.md) | J9 |
+| S2 | [A computer whose name changed used up its account's machines](a-renamed-computer-used-up-its-accounts-machines.md) | new |
 | S2 | [A copy that could not end kept a following server off the swarm](a-copy-that-cannot-end-keeps-a-follower-off-the-swarm.md) | new |
 | S2 | [A crowd at an origin held up its seeders' tag pages](a-crowd-at-an-origin-held-up-its-seeders-pages.md) | new |
 | S2 | [A damaged amendment's file stopped `withdraw`](a-damaged-amendment-stopped-a-withdrawal.md) | new |
@@ -505,6 +596,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [A panic in any parser of the relay ended the process](a-parsers-panic-ended-the-process.md) | A7 |
 | S2 | [A path through a player that has only a delta carries nothing](a-path-through-a-player-of-a-delta-carries-nothing.md) | new |
 | S2 | [A paused player collected no proofs, and let culprits in again once their holders had gone](a-paused-player-collected-no-proofs.md) | new |
+| S2 | [A paused server stopped the other servers' tickets and bans](a-paused-server-held-the-records-lock.md) | new |
 | S2 | [A paused update said `withdrawn`, and did not end](a-paused-update-outlived-a-withdrawal.md) | new |
 | S2 | [A peer ignored the offer of a proof that it had asked for, and then let the culprit back in](an-offered-proof-was-ignored.md) | J10, K7 |
 | S2 | [A peer said `suspended`, lost power, and then served that culprit](suspended-was-said-before-the-sync.md) | new |
@@ -529,10 +621,12 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [A power cut lost one pak while the next was tried for a mapping](a-power-cut-lost-the-first-of-two-paks.md) | new |
 | S2 | [A pre-load deleted a fetched hotfix](a-pre-load-deletes-a-fetched-hotfix.md) | new |
 | S2 | [A pre-load left no room to install it](a-pre-load-leaves-no-room-to-install-it.md) | new |
+| S2 | [A promotion deleted unchecked blocks before their verdict, or read them all into memory](a-promotion-lost-unchecked-blocks-or-read-them-into-memory.md) | new |
 | S2 | [A proof that came late was fetched by every player, from the same busy origin](one-late-proof-was-fetched-by-everyone.md) | new |
 | S2 | [A proof that held under only one release got its messengers banned](an-unnamed-ticket-framed-messengers.md) | new |
 | S2 | [A proof was asked of everyone but the neighbour that had told of it](a-proof-was-asked-of-all-but-the-informant.md) | B91 |
 | S2 | [A public player's refusal kept a caller from a seeder's relay](a-players-refusal-outran-a-seeders-relay.md) | new |
+| S2 | [A push started from nothing after each passing error](a-push-started-over-after-each-passing-error.md) | new |
 | S2 | [A redirect lost the login for the proxy](a-redirect-lost-the-proxys-login.md) | new |
 | S2 | [A refused choice of parts took back the one before it too](a-refused-part-takes-back-an-earlier-choice-too.md) | new |
 | S2 | [A refused or cancelled fetch of other parts deleted a finished pre-load](a-refused-or-cancelled-part-deletes-a-finished-pre-load.md) | new |
@@ -561,6 +655,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [A sealed replacement in another channel forgets a pre-load's parts](a-replaced-pre-load-in-the-live-channel-loses-its-parts.md) | new |
 | S2 | [A second move destroyed a game's identity](a-second-move-destroys-a-games-identity.md) | new |
 | S2 | [A second site locks players out of the first](a-second-site-locks-players-out-of-the-first.md) | new |
+| S2 | [A second update got in beside a lingering one](a-second-update-got-in-beside-a-lingering-one.md) | new |
 | S2 | [A seeder diverts a player's calls at the origin](a-seeder-diverts-a-players-calls-at-the-origin.md) | new |
 | S2 | [A seeder that was started as `withdraw` advised did not tell a moved origin](a-seeder-that-was-started-as-advised-missed-a-moved-origin.md) | new |
 | S2 | [A seeder whose file has holes ended over rot on a full disk](a-source-with-holes-ended-on-a-full-disk.md) | new |
@@ -587,9 +682,11 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [A suspect with no hops left could be sent again without end](a-suspect-with-no-hops-was-free.md) | J8 |
 | S2 | [A suspension was forgotten if the disk was full from the first start](a-suspension-is-forgotten-if-the-disk-was-full.md) | B106 |
 | S2 | [A volume that is unmounted is taken for a wrong copy](a-volume-that-is-unmounted-is-taken-for-a-wrong-copy.md) | new |
+| S2 | [A way back that failed kept players on the withdrawn release](a-way-back-that-failed-stranded-its-players.md) | new |
 | S2 | [A wiped store forgets the state folder's withdrawals](a-wiped-store-forgets-the-state-folders-withdrawals.md) | new |
 | S2 | [A withdrawal erased the amended addresses](a-withdrawal-erased-the-addresses.md) | O6 |
 | S2 | [A withdrawal on the web took the addresses of moved and added origins with it](a-withdrawal-on-the-web-lost-the-addresses.md) | new |
+| S2 | [A withdrawn beta kept servers from serving after a revocation](a-withdrawn-beta-kept-the-port.md) | new |
 | S2 | [A withdrawn hotfix stranded a half updated game](a-withdrawn-hotfix-strands-a-half-updated-game.md) | new |
 | S2 | [A witness threw away every accusation but the last 32](a-witness-dropped-accusations.md) | J2 |
 | S2 | [A witness waited two intervals for an origin that could not answer](a-witness-waited-for-a-deaf-origin.md) | new |
@@ -605,6 +702,8 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [After a run with read errors, a half updated game could not be finished while its URL was down](read-errors-left-a-mixed-game-without-its-manifest.md) | new |
 | S2 | [After one stall, a busy origin never again made a tag page in time](origin-never-catches-up-with-tags.md) | L1 |
 | S2 | [After the studio's folder has moved, `withdraw` leaves its site unwritten](a-moved-studio-withdraws-past-its-site.md) | new |
+| S2 | [An abstaining origin stranded a slow clock](an-abstaining-origin-stranded-a-slow-clock.md) | new |
+| S2 | [An added origin cannot serve an imported release](an-added-origin-cannot-serve-an-imported-release.md) | new |
 | S2 | [An added origin gets another key for each channel](an-added-origin-gets-another-key-for-each-channel.md) | new |
 | S2 | [An added origin never starts after one failure](an-added-origin-never-starts-after-one-failure.md) | new |
 | S2 | [An archive that was unreadable at the start was never read again](an-archive-that-was-unreadable-stays-partial.md) | new |
@@ -613,10 +712,12 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [An earlier statement that could not be read stopped `withdraw`](an-unreadable-statement-stopped-a-withdrawal.md) | new |
 | S2 | [An empty file on a mirror stopped an update whose neighbour was behind a NAT](a-mirror-stopped-an-update-behind-a-nat.md) | new |
 | S2 | [An empty file on a mirror stops a later run of an update whose neighbour is behind a NAT](a-mirror-stops-a-later-run-behind-a-nat.md) | new |
+| S2 | [An import revives a replaced renewal key](an-import-revives-a-replaced-renewal-key.md) | new |
 | S2 | [An older C launcher's limits were dropped unseen](an-old-launchers-limits-are-silently-dropped.md) | new |
 | S2 | [An origin disputes a promotion with itself](an-origin-disputes-a-promotion-with-itself.md) | new |
 | S2 | [An origin lost a player's question](an-origin-loses-a-players-question.md) | new |
 | S2 | [An origin or a seeder that found rot while its disk was full ended, and could not start again](source-that-found-rot-on-a-full-disk-ended.md) | new |
+| S2 | [An origin served a culprit from another of the game's nodes](a-culprit-was-served-by-an-origins-other-node.md) | new |
 | S2 | [An origin that is paused twice refuses lone right players, though it has been outvoted](an-origin-paused-twice-refuses-lone-right-players.md) | new |
 | S2 | [An origin that starts to follow forgets its culprits](an-origin-that-starts-to-follow-forgets-its-culprits.md) | new |
 | S2 | [An origin that went back from `--follow` forgot a withdrawal](going-back-from-follow-forgets-a-withdrawal.md) | new |
@@ -632,6 +733,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [An update left with the only proof against a polluter](an-update-leaves-with-the-only-proof.md) | new |
 | S2 | [An update left without judging a bad block](an-update-leaves-without-judging-a-bad-block.md) | B96 |
 | S2 | [An update that only added files stayed half updated while the player was offline](an-update-that-only-adds-stays-half-updated-offline.md) | new |
+| S2 | [An update that waited behind a stale CDN asked nobody else](a-wait-behind-a-stale-cdn-asked-nobody-else.md) | new |
 | S2 | [An update took its yes, and left with the only proof](an-update-takes-its-yes-and-leaves-with-the-only-proof.md) | new |
 | S2 | [An upgraded player misses its own channel's rollback](an-upgraded-player-misses-its-own-channels-rollback.md) | new |
 | S2 | [An upgraded seeder did not go on with a repair](an-upgrade-ended-a-killed-repair.md) | new |
@@ -644,6 +746,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [Beside three origins that could not hear it, a witness asked no seeder](a-third-origin-kept-audits-from-the-seeders.md) | new |
 | S2 | [Blocks that took over five seconds each were all thrown away, and slower senders were banned](slow-blocks-thrown-away.md) | L5 |
 | S2 | [Callers could push out the honest holder before its turn, again and again](callers-push-out-a-waiting-holder.md) | new |
+| S2 | [Cancelling a hotfix during play deleted a finished pre-load](a-cancelled-hotfix-took-a-pre-load-with-it.md) | new |
 | S2 | [Cancelling a pre-load took back a part of the live game](cancelling-a-pre-load-takes-back-the-live-games-parts.md) | new |
 | S2 | [Cancelling a pre-load while its channel loaded took back a part of the live game](a-fetch-cancelled-early-takes-back-a-part.md) | new |
 | S2 | [Channels that are begun anew end an origin's yes](channels-begun-anew-end-an-origins-yes.md) | new |
@@ -652,6 +755,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [Eight colluders can hold the places for calls to stranded peers](colluders-hold-the-places-for-the-stranded.md) | new |
 | S2 | [Four obstacles were met only in the middle of a commit](four-obstacles-stopped-a-commit-halfway.md) | new |
 | S2 | [Hostile children could keep tag pages from a seeder's other children](children-keep-pages-from-each-other.md) | K6 |
+| S2 | [Importing a staging site takes production down](importing-a-staging-site-takes-production-down.md) | new |
 | S2 | [In Node, an option of the wrong type could crash the launcher or name another file](node-passed-anything-as-a-string.md) | new |
 | S2 | [Large clusters, or too few inodes, stopped a commit halfway](large-clusters-and-few-inodes-stopped-a-commit.md) | new |
 | S2 | [Liars could push an isolated peer out of its place as soon as it had got one](a-guest-was-pushed-out-at-once.md) | new |
@@ -673,6 +777,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [One bad block stopped a peer for as long as its state disk stalled](a-stalled-state-disk-stopped-the-loop.md) | new |
 | S2 | [One caller made a player forget its seeder's address](a-neighbour-erased-the-only-address.md) | new |
 | S2 | [One caller that kept hanging up could stop a slow origin or seeder from serving](a-redialler-stopped-a-slow-source.md) | new |
+| S2 | [One dead time server of two stranded wrong clocks](one-dead-time-server-stranded-wrong-clocks.md) | new |
 | S2 | [One failed `open` spoiled a rewrite in place, which then needed the network](one-error-spoiled-a-rewrite.md) | F15 |
 | S2 | [One failed bind ended UDP for good](a-failed-bind-ended-udp.md) | T4 |
 | S2 | [One failed sync made a seeder call its own file the wrong one](a-failed-sync-of-a-claim-ended-a-source.md) | new |
@@ -684,9 +789,11 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [One read-only file made `get` fail, and after rot the game's folder stayed away](a-read-only-file-stopped-get.md) | W11 |
 | S2 | [One release's repair ends another](one-releases-repair-ends-another.md) | new |
 | S2 | [One release's repair looks like an edit to another](one-releases-repair-looks-like-an-edit-to-another.md) | new |
+| S2 | [One silent connection held a push for ten minutes](a-silent-connection-held-a-push.md) | new |
 | S2 | [One ticket that called again and again filled a source's queue of mixes without limit](calling-again-queues-mixes.md) | L3 |
 | S2 | [One unreadable file in a state folder stopped every start](a-bad-sector-in-a-state-folder-stopped-every-start.md) | new |
 | S2 | [Only a run for the same release found out that an update had changed nothing](only-the-same-release-took-a-record-back.md) | new |
+| S2 | [Players dropped every block of an unsure origin](players-dropped-an-unsure-sources-blocks.md) | new |
 | S2 | [Players on a site whose border dropped only QUIC never tried a seeder by TCP](a-site-that-drops-quic-never-tried-a-seeder.md) | new |
 | S2 | [Players who could reach each other by UDP, but not the origin, never tried TCP](one-udp-link-kept-a-player-from-tcp.md) | new |
 | S2 | [Playing during the download made a rewrite in place depend on the network](playing-during-the-download-stranded-a-rewrite.md) | new |
@@ -733,6 +840,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [With no ticket, a half updated game was not finished](no-ticket-strands-a-half-updated-game.md) | new |
 | S2 | [`--correct-clock` does not get past a channel](correct-clock-does-not-get-past-a-channel.md) | new |
 | S2 | [`--fetch-only` with nothing to fetch asked no origin](fetch-only-asks-no-origin-behind-a-stale-cache.md) | new |
+| S2 | [`--keep-current` exited at a rollback while the CDN lagged](keep-current-exited-at-a-rollback-while-the-cdn-lagged.md) | new |
 | S2 | [`cancel` said that it had deleted a pre-load that it kept](cancel-says-deleted-and-keeps-the-pre-load.md) | new |
 | S2 | [`get --repair` took a game apart for a patch that was withdrawn](a-repair-took-a-game-apart-for-a-withdrawn-patch.md) | new |
 | S2 | [`get` called a release saved in an old game's folder](get-calls-a-release-saved-in-an-old-game.md) | new |
@@ -746,22 +854,30 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [`release` gives a new origin the key of one that was retired](release-revives-a-retired-origins-key.md) | new |
 | S2 | [`release`'s advice revived a replaced origin key](releases-advice-revived-a-replaced-origin-key.md) | new |
 | S2 | [`renew` passes over a later channel of the first format on a mirror](renew-passes-over-a-later-channel-of-the-first-format.md) | new |
+| S2 | [`repair` does not mend a wrong URL](a-wrong-url-is-not-mended-by-repair.md) | new |
+| S2 | [`revoke` skips a lost manifest, and other servers stop serving](revoke-skips-a-lost-manifest-and-other-servers-stop-serving.md) | new |
 | S2 | [`status` offers a release that `update` refuses](status-offers-a-release-that-update-refuses.md) | new |
 | S2 | [`unlock` succeeds though the web folder was not written](unlock-succeeds-though-the-web-folder-was-not-written.md) | new |
 | S2 | [`withdraw` did not call an origin that had not moved yet](withdraw-missed-an-origin-that-had-not-moved-yet.md) | new |
 | S2 | [`withdraw` missed a site beside other copies of the key](withdraw-missed-a-site-beside-other-copies-of-the-key.md) | new |
 | S3 | [A Node worker that was terminated left its job running](a-terminated-worker-kept-its-job.md) | new |
 | S3 | [A SOCKS5 login failed where none was needed](a-socks5-login-fails-where-none-is-needed.md) | new |
+| S3 | [A VPN that came on silenced a player's neighbours for 15 s](a-vpn-silenced-a-players-neighbours.md) | new |
+| S3 | [A backup of the rules restored bans that could not be lifted](restored-bans-could-not-be-lifted.md) | new |
 | S3 | [A backup that hangs or cannot be read keeps an origin from starting](a-dead-backup-keeps-an-origin-from-starting.md) | new |
 | S3 | [A backup's note keeps `withdraw` waiting for a site that is gone](a-backups-note-waits-for-a-site-that-is-gone.md) | new |
+| S3 | [A ban that waited for the records stopped all tickets](a-waiting-ban-stopped-all-tickets.md) | new |
+| S3 | [A bucket told caches to keep manifests for a year](a-bucket-stored-manifests-as-immutable.md) | new |
 | S3 | [A cancel freed nothing on a full disk](cancel-frees-nothing-on-a-full-disk.md) | new |
 | S3 | [A cancel while the manifest was still being fetched deleted nothing](cancel-during-the-manifests-fetch.md) | new |
 | S3 | [A cancelled fetch of a fix deleted the earlier fetch](a-cancelled-fetch-of-a-fix-deletes-the-earlier-fetch.md) | new |
+| S3 | [A certificate that no player accepted replaced the good one](a-bad-certificate-replaced-a-good-one.md) | new |
 | S3 | [A changed setting spoiled a pre-load](a-changed-setting-spoils-a-pre-load.md) | new |
 | S3 | [A channel behind links with a token in the path installed nothing](a-channel-behind-opaque-links-installs-nothing.md) | new |
 | S3 | [A channel behind signed links installed nothing](a-channel-behind-signed-links-installs-nothing.md) | new |
 | S3 | [A channel cannot be a base](a-channel-cannot-be-a-base.md) | new |
 | S3 | [A channel that was never read stops all deleting](a-channel-that-was-never-read-stops-all-deleting.md) | new |
+| S3 | [A channel's ticket that had been kept was not tried for the next release](a-kept-channel-ticket-was-not-tried-for-the-next-release.md) | new |
 | S3 | [A check of the live game deleted a download that had become staged files](a-check-deletes-a-drained-download.md) | new |
 | S3 | [A check of the live game deleted an early download](a-check-of-the-live-game-deletes-an-early-download.md) | new |
 | S3 | [A closed folder above the studio's stopped `renew`](a-closed-parent-folder-stops-renew.md) | new |
@@ -770,6 +886,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A culprit that had been let in again got two more intervals when it injected again](a-culprit-let-in-again-was-convicted-late.md) | J14 |
 | S3 | [A damaged copy of a channel is not mended](a-damaged-copy-of-a-channel-is-not-mended.md) | new |
 | S3 | [A day-one patch gives every player a sealed release's new part](a-day-one-patch-loses-a-sealed-releases-part.md) | new |
+| S3 | [A deadline that had been met sent every later hotfix to the CDN](a-deadline-that-was-met-sent-later-hotfixes-to-the-cdn.md) | new |
 | S3 | [A dial that failed on a lossy path sent hundreds of full packets](a-failed-dial-sent-a-storm.md) | H6 |
 | S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 |
 | S3 | [A download by TCP passed `--up-mbit` with its acknowledgements](a-download-by-tcp-passed-the-limit.md) | new |
@@ -780,10 +897,12 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A fetch counted on a kept file that the release renames](a-fetch-counts-on-a-kept-file-that-is-renamed.md) | new |
 | S3 | [A fetch counted on staged files that a later run could delete](a-fetch-counts-on-another-releases-stage.md) | new |
 | S3 | [A few neighbours could take all the room for requests, and sit on it](hogs-take-the-room-for-requests.md) | L9 |
+| S3 | [A few seconds of bad radio slowed a player for ten minutes](bad-radio-capped-udp-for-ten-minutes.md) | new |
 | S3 | [A few slow clocks outvoted an origin whose backers had just been cut off](slow-clocks-forced-a-recount.md) | new |
 | S3 | [A file that was stored in several zstd frames was cut](a-file-stored-in-several-zstd-frames-is-cut.md) | new |
 | S3 | [A file with a plus in its name never came from a bucket](a-plus-in-a-name-missed-a-bucket.md) | new |
 | S3 | [A folder at an object's name ended its server](a-folder-at-an-objects-name-ends-a-server.md) | new |
+| S3 | [A folder that could not be deleted kept every old release](one-stuck-folder-kept-every-old-release.md) | new |
 | S3 | [A folder that may be entered but not read left an update half done](an-unreadable-folder-left-an-update-half-done.md) | new |
 | S3 | [A folder that was changed under the name of a download does not get its name back](a-changed-folder-did-not-get-its-name-back.md) | new |
 | S3 | [A folder that was made again after a killed update stayed, or was in the way](a-remade-folder-was-not-surveyed.md) | new |
@@ -795,12 +914,16 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A following server's memory grows with promotions](a-following-servers-memory-grows-with-promotions.md) | new |
 | S3 | [A full line was taken for a firewall](a-full-line-is-taken-for-a-firewall.md) | new |
 | S3 | [A game is called ready with the empty folders of an update that was cut short](finishing-first-calls-a-game-ready-with-stray-folders.md) | new |
+| S3 | [A game that began on its beta showed the beta as its launch](a-game-that-began-on-beta-showed-the-beta.md) | new |
+| S3 | [A game that root had installed could not be updated by its player](a-game-that-root-installed-could-not-be-updated.md) | new |
 | S3 | [A game that saved ended its own install](a-game-that-saves-ends-its-own-install.md) | new |
 | S3 | [A good ticket was turned away just after a promotion or a rollback](a-good-ticket-was-turned-away-at-a-promotion.md) | new |
 | S3 | [A half updated game could not finish once its URL gave an older release](a-rolled-back-url-left-a-game-half-updated.md) | new |
+| S3 | [A half updated game waited minutes for a dead network](a-half-updated-game-waited-for-a-dead-network.md) | new |
 | S3 | [A handover to a key that lay apart stopped half way](a-handover-to-a-key-that-lies-apart-stops-half-way.md) | new |
 | S3 | [A hotfix is refused for a sealed release's parts](a-hotfix-is-refused-for-a-later-releases-parts.md) | new |
 | S3 | [A hotfix of the old game deleted a pre-load](a-hotfix-deletes-a-pre-load.md) | new |
+| S3 | [A hotfix reads the whole game beside an old channel](a-hotfix-reads-the-whole-game-beside-an-old-channel.md) | new |
 | S3 | [A hotfix strands an earlier run's proof](a-hotfix-strands-an-earlier-runs-proof.md) | new |
 | S3 | [A hotfix with one file of a pre-load made that older](a-backported-fix-makes-a-pre-load-older.md) | new |
 | S3 | [A housemate's link has an upload limit of its own](a-housemates-link-has-an-upload-limit-of-its-own.md) | new |
@@ -809,17 +932,26 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A kill and a rollback left a file executable that no release marks so](a-rollback-leaves-a-killed-updates-modes.md) | new |
 | S3 | [A killed `promote --copy` keeps sealed releases from leaving its site](a-killed-promote-blocks-a-sealed-release.md) | new |
 | S3 | [A killed player leaves a port forwarded for good](a-killed-player-leaves-a-port-forwarded-for-good.md) | new |
+| S3 | [A large fleet served a banned account for minutes](a-large-fleet-heard-of-bans-late.md) | new |
 | S3 | [A late reader was not told of every file that was set aside](set-aside-files-went-unreported.md) | new |
 | S3 | [A later channel gets another renewal key](a-later-channel-gets-another-renewal-key.md) | new |
 | S3 | [A later part took `playable` back](a-later-part-takes-playable-back.md) | new |
+| S3 | [A launcher kept downloads past its cap, or never shared again](a-launcher-kept-too-much-or-never-shared-again.md) | new |
 | S3 | [A lease of one second made a player flood its router and its origin](a-short-lease-made-a-flood.md) | A6 |
 | S3 | [A lifted limit kept its small receive buffer](a-lifted-limit-keeps-its-small-buffer.md) | new |
+| S3 | [A limit on the download added two seconds to each release](a-download-limit-added-two-seconds-to-each-release.md) | new |
 | S3 | [A lingering `get` kept a game from locking its own file](a-lingering-get-kept-the-game-from-its-file.md) | new |
+| S3 | [A lingering update stuck to a release that did not fit](a-lingering-update-stuck-to-a-release-that-did-not-fit.md) | new |
+| S3 | [A link that had moved to TCP kept a player from calling seeders by TCP](a-link-on-tcp-passed-for-working-udp.md) | new |
+| S3 | [A login key with padding was dropped with no warning](a-padded-login-key-was-dropped.md) | new |
+| S3 | [A lost reply made the bill count twice](a-lost-reply-counted-twice.md) | new |
 | S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new |
 | S3 | [A missing key exited with 1, and a new seeder's `--repair` wanted its folder to exist](a-missing-key-gave-the-wrong-code.md) | O16 |
 | S3 | [A mode that could not be set was found out only after a rewrite in place](a-mode-was-found-out-after-the-rewrite.md) | new |
 | S3 | [A move that stops at a retired origin says that nothing was written](a-move-stops-half-way-at-a-retired-origin.md) | new |
+| S3 | [A moved origin keeps its old address in a push that overlaps](a-moved-origin-keeps-its-address-in-a-push-that-overlaps.md) | new |
 | S3 | [A neighbour that flooded a link with packets of no frame could come straight back](a-frameless-flood-was-not-banned.md) | K19c |
+| S3 | [A new login key was refused for good](a-new-login-key-was-refused-for-good.md) | new |
 | S3 | [A new outside port silenced neighbours behind NATs](a-new-outside-port-silences-neighbours.md) | new |
 | S3 | [A new seeder never serves an earlier release](a-new-seeder-never-serves-an-earlier-release.md) | new |
 | S3 | [A pace held a slow line back until it could not meet the deadline](a-slow-line-was-held-back-past-its-deadline.md) | new |
@@ -832,6 +964,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A playable game was refused a fetch](a-playable-game-is-refused-a-fetch.md) | new |
 | S3 | [A player blamed its firewall for a cut that had just healed](udp-was-blamed-for-a-cut.md) | new |
 | S3 | [A player exited without confirming a withdrawal that it had kept](a-player-exited-without-a-receipt.md) | new |
+| S3 | [A player fetched the rest of a withdrawn release from the CDN](a-player-fetched-a-withdrawn-release-from-the-cdn.md) | new |
 | S3 | [A player said that UDP was blocked while its links by UDP were working](udp-was-blamed-for-a-lost-handshake.md) | new |
 | S3 | [A player that had moved kept to its old router's lease](a-moved-player-keeps-the-old-routers-lease.md) | new |
 | S3 | [A player that was short of processor time never emptied its socket, and blamed the firewall](a-starved-player-never-emptied-its-socket.md) | new |
@@ -848,10 +981,13 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A promotion that fits is refused at first](a-promotion-that-fits-is-refused-at-first.md) | new |
 | S3 | [A proof that rotted was not fetched again until a restart](a-rotten-proof-was-not-fetched-again.md) | J11 |
 | S3 | [A proxy of an unknown kind was silently gone past](an-unknown-proxy-was-gone-past.md) | new |
+| S3 | [A proxy that appended the caller's port hid every caller](a-proxys-port-hid-every-caller.md) | new |
 | S3 | [A public player whose UDP was blocked later took a minute to try TCP](udp-lost-later-went-unnoticed.md) | H7 |
 | S3 | [A queue that drops starved the household](a-queue-that-drops-starved-the-household.md) | new |
+| S3 | [A read error let an origin delete a served release](a-read-error-let-an-origin-delete-a-release.md) | new |
 | S3 | [A read-only backup makes `withdraw` and `amend` fail](a-read-only-backup-fails-withdraw-and-amend.md) | new |
 | S3 | [A read-only old release keeps the live one from starting](a-read-only-old-release-keeps-the-live-one-from-starting.md) | new |
+| S3 | [A refusal that came late did not stop a player with no ticket](a-late-refusal-did-not-stop-a-ticketless-player.md) | new |
 | S3 | [A refusal waited for an origin that might have thawed, beyond the time allowed](a-refusal-waited-for-a-thaw-too-often.md) | new |
 | S3 | [A release that was cut short cannot be run again](a-release-that-was-cut-short-cannot-be-run-again.md) | new |
 | S3 | [A renewal at a hung mirror blocked a promotion](a-renewal-at-a-hung-mirror-blocks-a-promotion.md) | new |
@@ -860,9 +996,12 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A replaced pre-load forgot its parts](a-replaced-pre-load-forgets-its-parts.md) | new |
 | S3 | [A rerun deletes the whole build that it had turned to](a-rerun-deletes-the-whole-build-that-it-had-turned-to.md) | new |
 | S3 | [A rerun of `revoke` takes the name's new key](a-rerun-of-revoke-takes-the-names-new-key.md) | new |
+| S3 | [A restarted server counted a player twice](a-restarted-server-counted-a-player-twice.md) | new |
 | S3 | [A restarting origin makes a rollback a refusal](a-restarting-origin-makes-a-rollback-a-refusal.md) | new |
 | S3 | [A resumed download reported less than it had](a-resumed-download-seemed-to-start-again.md) | new |
 | S3 | [A resumed update passed `--max-disk`](a-resumed-update-passes-max-disk.md) | new |
+| S3 | [A revoked key's date stays in the ledger](a-revoked-keys-date-stays-in-the-ledger.md) | new |
+| S3 | [A revoked key's release number blocks later pushes](a-revoked-keys-number-is-inherited.md) | new |
 | S3 | [A right clock was refused until a wrong origin had come to doubt itself](a-newcomer-is-refused-for-a-moment.md) | new |
 | S3 | [A right pattern needs `--force` for each new file](a-right-pattern-needs-force-every-week.md) | new |
 | S3 | [A rollback after a move by release gets no warning](a-rollback-after-a-move-by-release-gets-no-warning.md) | new |
@@ -873,13 +1012,18 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A rotating name server gave dials the same dead address again and again](a-rotating-name-server-gave-dials-a-dead-address.md) | new |
 | S3 | [A running push overrides a promotion](a-running-push-overrides-a-promotion.md) | new |
 | S3 | [A saved `get` failed for the sake of a proof](a-saved-get-fails-for-the-sake-of-a-proof.md) | new |
+| S3 | [A scanner's brief look at a file ended an update on Windows](a-scanners-look-ended-an-update.md) | new |
+| S3 | [A scene walked into a folder that the launcher was deleting](the-node-scene-walked-into-a-folder-that-was-being-deleted.md) | K63 |
 | S3 | [A sealed pre-load was taken for a live channel that was unread](a-sealed-pre-load-is-taken-for-the-live-channel.md) | new |
+| S3 | [A second rollback, or a new rollout, takes the delta back away](a-second-rollback-gets-no-delta-back.md) | new |
 | S3 | [A second run deleted a whole download, and fetched the same change from another payload](a-rerun-gave-up-a-whole-download.md) | new |
 | S3 | [A second upload stalled a limited player at the cache](a-second-upload-stalls-a-limited-player-at-the-cache.md) | new |
 | S3 | [A seeder keeps the blocks of a dropped release for ever](a-seeder-keeps-the-blocks-of-a-dropped-release-for-ever.md) | new |
+| S3 | [A seeder's failed note was not written again](a-seeders-failed-note-stayed-unwritten.md) | new |
 | S3 | [A seeder's key lay in the public folder if the manifest did not](a-seeders-key-lay-beside-the-payloads.md) | new |
 | S3 | [A seeder's sweep of its list called itself](a-seeders-sweep-calls-itself.md) | new |
 | S3 | [A server in a container sent three times the bytes, and called itself healthy](a-server-does-not-know-how-it-is-reached.md) | new |
+| S3 | [A server never read its renewed credentials](a-server-never-read-its-renewed-credentials.md) | new |
 | S3 | [A server that redirects queries away served nothing](a-server-that-strips-queries-serves-nothing.md) | new |
 | S3 | [A server's later releases were told of a refusal that had ended](a-later-release-was-told-of-an-old-refusal.md) | new |
 | S3 | [A short outage of UDP left a seeder on TCP](an-outage-leaves-a-seeder-on-tcp.md) | new |
@@ -901,10 +1045,14 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A test of fleets could miss its own start](a-fleet-test-missed-its-start.md) | new |
 | S3 | [A thawed origin counted the votes of neighbours that had gone](a-thawed-origin-counts-old-votes.md) | K5 |
 | S3 | [A thawed peer threw its stamps away, and asked for no new one](keys-voided-a-seal-and-none-followed.md) | new |
+| S3 | [A ticket for the live release was refused after a rollback](a-ticket-for-the-live-release-was-refused-after-a-rollback.md) | new |
+| S3 | [A ticket request that stalled once ended the update](a-stalled-ticket-request-ended-the-update.md) | new |
+| S3 | [A token with a numeric `sub` was called no JWT](a-numeric-sub-was-called-no-jwt.md) | new |
 | S3 | [A variable kept its carriage return](a-variable-kept-its-carriage-return.md) | new |
 | S3 | [A web page could read the dashboard, and idle callers held up `/health`](the-dashboard-answered-any-name.md) | O16 |
 | S3 | [A whole build is refused because of an old `--from`](an-old-from-is-taken-for-a-folder-of-changed-files.md) | new |
 | S3 | [A withdrawal left a rotten output under the name of a download](a-withdrawal-left-a-rotten-output-renamed.md) | new |
+| S3 | [A withdrawal lost a seeder's unfinished objects](a-withdrawal-lost-a-seeders-unfinished-objects.md) | new |
 | S3 | [A withdrawn first release hid another's end from `/health`](a-withdrawn-release-hid-anothers-end.md) | new |
 | S3 | [A withdrawn origin went on counting neighbours that had gone](a-withdrawn-origins-metrics-froze.md) | new |
 | S3 | [A withdrawn pre-load blocked a short disk](a-withdrawn-pre-load-blocks-a-short-disk.md) | new |
@@ -923,6 +1071,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [After a save on a full disk, later rot needed `--repair`](a-save-on-a-full-disk-was-never-noted.md) | new |
 | S3 | [After a withdrawal, thousands of seeders would keep an origin busy with their calls](seeders-keep-calling-after-a-withdrawal.md) | new |
 | S3 | [After the upgrade, one look at a stale server makes a game refuse its own channel](a-stale-server-takes-an-upgraded-games-home.md) | new |
+| S3 | [All copies of an install fell on one side of a rollout](copies-of-an-install-shared-one-lot.md) | new |
 | S3 | [An `--exclude` with a space is refused for a clean build](an-idle-exclude-with-a-space-is-refused.md) | new |
 | S3 | [An `amend --add-origin` that has failed cannot be run again](a-cut-short-add-origin-cannot-be-run-again.md) | new |
 | S3 | [An `update` exited without judging a block of another payload](an-update-left-a-spare-unjudged.md) | new |
@@ -936,7 +1085,11 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [An expired copy of the channel is not reported](an-expired-copy-of-the-channel-is-not-reported.md) | new |
 | S3 | [An install forgot its pin, and another publisher's game could wipe it](install-forgot-its-pin.md) | F20, O16 |
 | S3 | [An install with no record had its own empty folder refused as "in the way"](unrecorded-install-was-in-its-own-way.md) | F22 |
+| S3 | [An old minimum speed came back](an-old-least-speed-came-back.md) | new |
+| S3 | [An open launcher downloaded its rotten spare objects again, unasked](a-sharer-downloaded-rotten-objects-again.md) | new |
 | S3 | [An origin at port 0 was signed](an-origin-could-have-port-zero.md) | new |
+| S3 | [An origin could not start while the records' share was down](an-origin-needed-its-records-to-start.md) | new |
+| S3 | [An origin ignored an NTP server's kiss of death](an-origin-ignored-a-kiss-of-death.md) | new |
 | S3 | [An origin named four stranded peers to a newcomer, and left out the one that took calls](an-origin-named-only-the-newest-stranded.md) | new |
 | S3 | [An origin of a very large patch needed more memory than was promised](an-origin-of-a-very-large-patch-needs-more-memory.md) | B115 |
 | S3 | [An origin said that its wrong clock was right again when its doubters were cut off](a-doubt-went-unreported-behind-a-cut.md) | new |
@@ -961,6 +1114,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [Another release's stage made a later part fail `--max-disk`](a-leftover-stage-fails-a-later-part.md) | new |
 | S3 | [Asking for the key voided a moved game's ticket](asking-for-the-key-voids-a-moved-games-ticket.md) | new |
 | S3 | [Beside slow players, a deadline was missed with the origin idle](a-pace-leaves-the-origin-idle.md) | new |
+| S3 | [Callers that hung up made the service flood the login](callers-that-hung-up-flooded-the-login.md) | new |
 | S3 | [Clocks that were known to have been frozen still counted as witnesses](frozen-clocks-were-taken-for-witnesses.md) | new |
 | S3 | [Commands with two copies of a key take no turns](commands-with-two-copies-of-a-key-take-no-turns.md) | new |
 | S3 | [Counters fall while an update runs](counters-fall-while-an-update-runs.md) | new |
@@ -978,6 +1132,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [Honest neighbours' departures made a player ask in turn, which slowed it beside a slow origin](honest-misses-started-turns.md) | new |
 | S3 | [Idle launchers held up the example account service](idle-launchers-hold-up-the-account-service.md) | new |
 | S3 | [Idle liars could cut an honest player's share of a source to a thousandth of a liar's](idle-liars-set-the-median.md) | L8 |
+| S3 | [Idle seeders made the service want more](idle-seeders-made-more-wanted.md) | new |
 | S3 | [If an update's plan changed, what was fetched and not applied was fetched again](changed-plan-fetched-everything-again.md) | K19h |
 | S3 | [If the disk was still full when `get` ended, later rot needed `--repair`](disk-that-stayed-full-left-the-save-unnoted.md) | new |
 | S3 | [In Node, an undefined `publisher` meant no pin](node-took-undefined-for-no-pin.md) | O16 |
@@ -989,6 +1144,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [Looks for statements passed `--down-mbit`](looks-for-statements-pass-the-limit.md) | new |
 | S3 | [Moving an origin fails on the second channel](moving-an-origin-fails-on-the-second-channel.md) | new |
 | S3 | [NATs that track strangers could not be punched](nats-that-track-strangers-cannot-be-punched.md) | new |
+| S3 | [NTS never tried a name's second address](nts-never-tried-a-second-address.md) | new |
 | S3 | [Newcomers' blocks held up their first stamps](a-newcomers-blocks-held-up-its-first-stamp.md) | new |
 | S3 | [News of a stranded peer aimed dials at a third party, and nobody paid](news-of-the-stranded-aimed-at-a-former-address.md) | new |
 | S3 | [No alert fires for an origin that lacks the release](no-alert-fires-for-an-origin-that-lacks-the-release.md) | new |
@@ -1008,10 +1164,13 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [One neighbour could keep a holder from giving proofs to those who collect them](one-neighbour-takes-the-share-for-collectors.md) | new |
 | S3 | [One of the lab's attackers sent bad blocks while the checker counted it as honest](a-lab-attacker-turned-before-its-time.md) | new |
 | S3 | [One release's damaged statement stopped the next release](a-damaged-statement-stopped-the-next-release.md) | new |
+| S3 | [One stray name broke a bucket's listing](a-stray-name-broke-a-buckets-listing.md) | new |
 | S3 | [Parts changed the game before the disk was weighed](parts-change-the-game-before-the-disk-is-weighed.md) | new |
+| S3 | [Players who came back after a rollback were not counted](a-way-back-was-counted-apart.md) | new |
 | S3 | [Players whose only source was one slow line missed the random launches' deadline](late-behind-a-thin-source.md) | thin-source |
 | S3 | [Playing mode kept a trickle's speed on TCP](playing-mode-keeps-the-trickles-speed-on-tcp.md) | new |
 | S3 | [Publishing the same file with the same keys gave the withdrawn patch again](publishing-again-gave-the-withdrawn-patch.md) | new |
+| S3 | [Racing swaps could fail on their folder of drafts](racing-swaps-failed-on-their-folder-of-drafts.md) | new |
 | S3 | [Redirects led from HTTPS to HTTP](redirects-led-from-https-to-http.md) | new |
 | S3 | [Refused offers ended the probing for accepted ones](refused-offers-ended-the-probing-for-accepted-ones.md) | new |
 | S3 | [Releases that changed places lost their labels](releases-that-change-places-swap-their-labels.md) | new |
@@ -1037,6 +1196,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [The check of those who only take broke by chance](the-check-of-takers-broke-by-chance.md) | new |
 | S3 | [The dashboard did not count an origin that was added](the-dashboard-missed-an-added-origin.md) | new |
 | S3 | [The dashboard is fine while every release is sealed](the-dashboard-is-fine-while-every-release-is-sealed.md) | B119 |
+| S3 | [The dashboard kept voided expulsions](the-dashboard-kept-voided-expulsions.md) | new |
 | S3 | [The example launcher in Rust stranded a half updated game](the-rust-example-strands-a-half-updated-game.md) | new |
 | S3 | [The example launchers said nothing of a file that was set aside](launchers-said-nothing-of-what-was-set-aside.md) | new |
 | S3 | [The fetch of a manifest ignored the limits](a-manifests-fetch-ignored-the-limits.md) | new |
@@ -1060,6 +1220,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [The repeats of unanswered dials passed `--up-mbit`](unanswered-dials-passed-the-limit.md) | new |
 | S3 | [The same command did not resume after `set_ticket`](the-same-command-does-not-resume-after-set-ticket.md) | new |
 | S3 | [The second checker rejects a proof against a seeder of all releases](the-second-checker-rejects-a-proof-of-version-2.md) | new |
+| S3 | [The service did not listen on IPv6](the-service-did-not-listen-on-ipv6.md) | new |
 | S3 | [The simulator queued calls in a downlink without limit](the-simulator-queued-calls-without-limit.md) | new |
 | S3 | [The swarm and a mirror together exceeded `--down-mbit`](swarm-and-mirror-passed-the-limit.md) | O15 |
 | S3 | [The systemd units did not suit releases](the-units-did-not-suit-releases.md) | new |
@@ -1091,6 +1252,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [`amend` and `withdraw` printed a mirror's password](statements-printed-a-mirrors-password.md) | new |
 | S3 | [`amend` did not know a release's mirrors](amend-did-not-know-a-releases-mirrors.md) | O13 |
 | S3 | [`amend` replaced a note of servers that it could not read](an-unreadable-note-of-servers-was-replaced.md) | new |
+| S3 | [`cancel` after `install` deleted a fetched hotfix, and exited with 9](a-cancel-after-install-deleted-a-fetched-hotfix.md) | new |
 | S3 | [`cancel` deleted a saved patch that was being repaired](cancel-deleted-a-saved-patch.md) | F19 |
 | S3 | [`cancel` of a half updated game deleted the download that it said was kept](cancel-deleted-what-it-said-was-kept.md) | new |
 | S3 | [`get --repair` took the output away and then found no room](a-repair-without-room-renamed-the-output.md) | new |
@@ -1110,6 +1272,8 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [`release` signs with a key that has been handed over](release-signs-with-a-retired-key.md) | new |
 | S3 | [`renew --live-at` calls the latest file old while the web is behind it](renew-calls-the-latest-file-old.md) | new |
 | S3 | [`renew` signs an old copy after the folder has moved](renew-signs-an-old-copy-after-the-folder-moved.md) | new |
+| S3 | [`repair` leaves the players of a restored game on a CDN stuck](repair-leaves-players-of-a-restored-cdn-game-stuck.md) | new |
+| S3 | [`rollback` forgets the older release after 32 rollouts](a-rollback-forgets-the-older-release-after-32-rollouts.md) | new |
 | S3 | [`scripts/break-builds` could not pass](a-stale-flaw.md) | C6 |
 | S3 | [`status` beside a rewrite left the game half updated](status-beside-a-rewrite-leaves-the-game-half-updated.md) | new |
 | S3 | [`status` cannot correct a clock](status-cannot-correct-a-clock.md) | new |
