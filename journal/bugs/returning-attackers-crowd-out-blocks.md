@@ -64,7 +64,7 @@ Of 300 fresh stress launches from seed 34000000, the same two were late before a
 In seed 3005030 some players again miss the deadline, also before these changes.
 
 **Test.** `crates/protocol/tests/rules/slow_lines.rs`, where `an_origin_that_seems_busy_with_an_inquiry_is_waited_for_but_not_for_an_interval` and `further_copies_of_proofs_leave_most_of_a_slow_uplink_and_are_put_off_only_once` fail without the last two changes.
-And `returning_attackers_do_not_swamp_a_slow_origin_with_evidence` in `lab/sim/tests/late_expulsions.rs`.
+And `returning_attackers_do_not_swamp_a_slow_origin_with_evidence` in `lab/sim/tests/late_expulsions.rs`, which allows `4T`. Beside it, `returning_attackers_are_expelled_in_time` demands the promised `2T`, and is expected to fail.
 
 **Cost.** After a crowd of culprits, fewer players hold their proofs at once. If an origin then loses its disk, a witness's block has to convict again, an interval after the proof is first wanted.
 Beside an origin that has just hung, forwarders are asked up to `T/2` later. On a slow line a player may wait `T`, not `T/2`, for a proof that many want. A slow forwarder with a full downlink takes over only one or two accusations in an interval, and the others must go by audit or wait.

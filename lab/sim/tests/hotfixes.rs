@@ -2,7 +2,6 @@
 
 use std::path::Path;
 
-use patchswarm_checker::Promise;
 use patchswarm_scenario::{RunFolder, Scenario};
 use patchswarm_sim::random::{self, Summary};
 use patchswarm_sim::{Options, simulate};
@@ -15,26 +14,20 @@ fn load(path: &str) -> Scenario {
     Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)).unwrap()
 }
 
-/// About one launch in a hundred misses one of these deadlines: journal/bugs/peers-with-no-common-release-stay-apart.md.
-const DEADLINES: [Promise; 3] =
-    [Promise::ExpelledInTime, Promise::CatchesUpInTime, Promise::WrongClockIsRefused];
-const LATE_LAUNCHES_MAX: usize = 3;
+fn launch(seed: u64) -> Summary {
+    let scenario = random::scenario_with_hotfixes(seed);
+    Summary::of(&scenario, simulate(&scenario, Options::stressed(seed)).unwrap())
+}
 
 /// If this fails, mend the system.
 #[test]
-fn random_launches_with_hotfixes_are_safe_and_seldom_late() {
+fn random_launches_with_hotfixes_keep_every_promise() {
     let cores = std::thread::available_parallelism().unwrap().get() as u64;
     let count = LAUNCHES_MAX.min(LAUNCHES_PER_CORE * cores);
-    let launch = |seed| {
-        let scenario = random::scenario_with_hotfixes(seed);
-        Summary::of(&scenario, simulate(&scenario, Options::stressed(seed)).unwrap())
-    };
     let summary = (0..count).into_par_iter().map(launch).reduce(Summary::default, Summary::merge);
     assert!(summary.totals["turns"] > count && summary.totals["followed_a_turn"] > 0);
     let failures: Vec<_> = summary.failures.iter().map(ToString::to_string).collect();
-    let mut violations = summary.failures.iter().flat_map(|it| &it.violations);
-    let is_only_late = violations.all(|it| DEADLINES.contains(&it.promise));
-    assert!(is_only_late && failures.len() <= LATE_LAUNCHES_MAX, "{}", failures.join("\n"));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]

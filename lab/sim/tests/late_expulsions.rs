@@ -179,6 +179,17 @@ fn returning_attackers_do_not_swamp_a_slow_origin_with_evidence() {
     assert!(report.expel_max_intervals < 4.0, "{report}");
 }
 
+/// See journal/bugs/returning-attackers-crowd-out-blocks.md.
+#[test]
+#[should_panic(expected = "known issue: returning attackers were expelled late")]
+fn returning_attackers_are_expelled_in_time() {
+    let scenario = Scenario { deadline_s: 20.0, ..RETURNING_ATTACKERS.parse().unwrap() };
+    let late = some_salt(|salt| {
+        simulate(&scenario, Options::default().salted(salt)).unwrap().expel_max_intervals >= 2.0
+    });
+    assert!(!late, "known issue: returning attackers were expelled late");
+}
+
 const RETURNING_CROWD: &str = r#"
     name = "returning-crowd"
     seed = 1
