@@ -41,7 +41,6 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 
 ## Forgers that go free
 
-- [An origin on a full disk bans no forger](an-origin-on-a-full-disk-bans-no-forger.md) (S1, open; found as new). A forger's account is not banned while no origin can save the proof. Left to try: have the service read the origin's convictions in memory too.
 - [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) (S2, partly mended; found as K8). A player shuts a polluter out on an origin's word, and fetches the proof later. When more than about 32 are convicted at once, their proofs get only a 32nd of a busy line, and nothing while the player is paused. If the player is meanwhile cut off from everyone who has a proof, or they all lose their disks, it lets that polluter in again 16 key intervals after the polluter calls. Far from the origins this can happen to a single proof, if its holders go within about an interval. A larger share for proofs would let attackers with spare tickets take as much from every download.
 - [A player that is cut off before its line has carried a proof lets that culprit in again](the-word-outruns-the-proofs.md) (S2, partly mended; found as K8, B36). A player that has shut a polluter out on an origin's word may be cut off from everyone who has the proof, before it has fetched that. It then lets the polluter in again 16 key intervals after the polluter calls.
 - [A polluter goes free if the only disk that had its bad block loses it](the-only-copy-of-a-bad-block-is-lost.md) (S2, no fix is possible; found as new). A polluter is not expelled for a bad block whose only receiver loses it before it is judged, by a power cut, a wipe or rot, or never comes back.
@@ -343,6 +342,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [An origin gives private channels to strangers](an-origin-gives-private-channels-to-strangers.md) | new |
 | S1 | [An origin hands production the staged release](an-origin-hands-production-the-staged-release.md) | new |
 | S1 | [An origin mixes up two channels of one name](an-origin-mixes-up-two-channels-of-one-name.md) | new |
+| S1 | [An origin on a full disk banned no forger](an-origin-on-a-full-disk-bans-no-forger.md) | new |
 | S1 | [An origin on a full disk forgets a withdrawal, and stays sure](an-origin-on-a-full-disk-forgets-a-withdrawal-and-stays-sure.md) | new |
 | S1 | [An origin on a new machine says yes to a withdrawn release](an-origin-with-an-empty-disk-says-yes.md) | B3 |
 | S1 | [An origin served on beside a withdrawal that had not been renamed](a-statement-was-found-only-once-renamed.md) | new |
@@ -637,6 +637,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [A release that retires the first origin cannot be installed](a-release-that-retires-an-origin-cannot-be-installed.md) | new |
 | S2 | [A release under `--also` ran on a closed port](also-went-deaf.md) | new |
 | S2 | [A remembered withdrawal keeps the port](a-remembered-withdrawal-keeps-the-port.md) | new |
+| S2 | [A rename may not have worked on a Windows share](a-rename-could-not-work-on-a-windows-share.md) | new |
 | S2 | [A repair took the game away and then had no room to copy a whole file](a-whole-copy-took-a-repairs-room.md) | new |
 | S2 | [A restarted update never handed over its proof](a-restarted-update-never-hands-over-its-proof.md) | new |
 | S2 | [A rewrite in place began on bytes that nobody had read](a-rewrite-begins-on-a-source-that-nobody-read.md) | new |

@@ -37,9 +37,12 @@ def the_manuals_commands(game: Game) -> Process:
 
 
 def an_account_has_three_machines(game: Game) -> None:
+    """A game that is moved keeps its place, and a copy takes another."""
     Path("game").rename("moved")
-    Path("moved/bin/game").unlink()
-    for name in ["moved", "laptop"]:
+    shutil.copytree("moved", "copy")
+    for name in ["moved", "copy"]:
+        Path(name, "bin/game").unlink()
+    for name in ["moved", "copy", "laptop"]:
         game.finish(name, game.begin(name, "ann"), "1.0")
     game.refused("fourth", "ann", "too_many_machines")
     Path("laptop/bin/game").unlink()

@@ -161,7 +161,7 @@ def a_cut_off_origin() -> None:
 
 
 def a_forger_and_a_failing_disk() -> None:
-    """Expected to fail: see journal/bugs/an-origin-on-a-full-disk-bans-no-forger.md."""
+    """The origin cannot save the proof, and the records are well."""
     game = Small()
     game.push("1", size=4 << 20)
     Path("origin-0/state/evidence").mkdir(parents=True)
@@ -180,9 +180,7 @@ def a_forger_and_a_failing_disk() -> None:
         return "proofs are kept in memory only" in Path(server.log.name).read_text()
 
     until(is_caught, "the origin's proof")
-    time.sleep(5)
-    check(game.ticket("eve") != "banned", "the known issue is mended; have this scene wait for the ban")
-    print("known issue: an origin that cannot save a proof bans no forger")
+    until(lambda: game.ticket("eve") == "banned", "the forger's ban", pause_s=0.2)
 
 
 def a_hung_write() -> None:

@@ -123,7 +123,7 @@ pub use peer::Peer;
 pub use read_place::{glance_at, read_place};
 pub use report::{Ending, Report, Status, Tell, serialize_path};
 pub use seeder_list::{read_seeder_list, seeder_list_location};
-pub use shared_proofs::SharedProofs;
+pub use shared_proofs::{SharedProofs, Sharer};
 pub use stall::Stall;
 pub use state::{
     amended_manifest, claim_state, holds_unlisted_proof, keep_lot, lot_in, move_records,

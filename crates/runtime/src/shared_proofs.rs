@@ -27,14 +27,15 @@ struct Posted {
 }
 
 /// One node's part in them.
-pub(crate) struct Sharer {
+pub struct Sharer {
     proofs: SharedProofs,
     game: GameId,
     taken: usize,
 }
 
 impl SharedProofs {
-    pub(crate) fn for_a_node_of(&self, game: GameId) -> Sharer {
+    /// Whoever is no node may read the convictions in this way too.
+    pub fn for_a_node_of(&self, game: GameId) -> Sharer {
         Sharer { proofs: self.clone(), game, taken: 0 }
     }
 
@@ -54,7 +55,7 @@ impl Sharer {
     }
 
     /// The next of the game's convictions that are `wanted`, this node's own among them.
-    pub(crate) fn take(&mut self, wanted: impl Fn(&Conviction) -> bool) -> Vec<Arc<Conviction>> {
+    pub fn take(&mut self, wanted: impl Fn(&Conviction) -> bool) -> Vec<Arc<Conviction>> {
         let (posted, mut taken) = (self.proofs.posted(), Vec::new());
         self.taken = self.taken.max(posted.dropped);
         while taken.len() < TAKEN_MAX

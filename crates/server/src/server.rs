@@ -223,7 +223,7 @@ impl<'a> Server<'a> {
     /// Completes a release's options, and gives it a place on the dashboard.
     pub(crate) fn watch(&self, options: &mut Options) {
         options.proofs_in = Some(self.state.clone());
-        options.shared_proofs = Some(self.shared_proofs.clone());
+        options.shared_proofs.get_or_insert_with(|| self.shared_proofs.clone());
         self.monitor.watch(options);
     }
 

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use patchswarm_monitor::{Monitor, Trouble};
-use patchswarm_runtime::{Controls, files, peer_key};
+use patchswarm_runtime::{Controls, SharedProofs, files, peer_key};
 use patchswarm_server::NamedGame;
 use patchswarm_store::{ServiceSettings, Settings};
 use patchswarm_trust::PeerId;
@@ -52,6 +52,8 @@ pub(crate) struct Config {
     pub(crate) checks_clock: bool,
     /// Whoever runs the host has its ledger kept.
     pub(crate) game: NamedGame,
+    /// Where the origin posts each conviction, before its disk has it.
+    pub(crate) convictions: SharedProofs,
     /// A folder for notes.
     pub(crate) folder: PathBuf,
     /// By default, every address at the port in the service's URLs.
@@ -173,6 +175,7 @@ impl Config {
             game: self.game.clone(),
             bars: Bars::recall(folder, controls),
             roll_note,
+            convictions: self.convictions.clone(),
             records: Records::new(&records, &settings.s3, folder.join(ServiceSettings::RULES))?,
             login: settings.login.clone().map(|it| Login::new(it, settings.folder())),
             monitor: self.monitor.clone(),

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use patchswarm_monitor::{Monitor, ServiceStatus, Trouble};
 use patchswarm_runtime::service::read_token;
-use patchswarm_runtime::{Controls, files};
+use patchswarm_runtime::{Controls, SharedProofs, files};
 use patchswarm_server::NamedGame;
 use patchswarm_store::{ServiceSettings, Settings, kbit_of};
 use patchswarm_trust::{GameGrant, Identity, Ledger, PatchId, PeerId, SeederList, Ticket};
@@ -37,6 +37,7 @@ pub(crate) struct Service {
     pub(crate) id: PeerId,
     pub(crate) secrets: Secrets,
     pub(crate) game: NamedGame,
+    pub(crate) convictions: SharedProofs,
     pub(crate) bars: Bars,
     /// Holds [`State::roll`], so that a restart counts nobody twice.
     pub(crate) roll_note: Note,

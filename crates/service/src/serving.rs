@@ -90,6 +90,7 @@ impl Serving<'_> {
             checks_clock: has_its_own || !settings.time_servers.is_empty(),
             game: NamedGame::new(settings.clone()),
             settings,
+            convictions: Default::default(),
             keys: keys.as_deref().or(key.and_then(Path::parent)).unwrap_or(Path::new("")).into(),
             origin: key.map(files::read_key).transpose()?.map(|it| it.id()),
             folder: self.folder.join("service"),
@@ -107,7 +108,11 @@ impl Serving<'_> {
         }
         // Surveys bring players the minimum speed, so the service needs them with no dashboard too.
         let surveys = host.address().is_some();
-        let complete = |options| Options { surveys, ..options };
+        let complete = |options| Options {
+            surveys,
+            shared_proofs: Some(config.convictions.clone()),
+            ..options
+        };
         let releases = Releases::Named { game: config.game, store: self.folder.into() };
         self.follow(releases, config.settings.game, Some(origin), &complete)
     }

@@ -1,14 +1,16 @@
 //! The changes of the rules that nobody has asked for: proofs become bans, and amnesties end those.
 //!
-//! The proofs are on the origin's disk, so none is lost while the records are down.
+//! A proof is taken from the origin's memory, since its disk may be full, and from that disk, since the records may be
+//! down until after a restart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use patchswarm_trust::{Ledger, PeerId, SeederList};
+use patchswarm_runtime::Sharer;
+use patchswarm_trust::{Ledger, PeerId, Proof, SeederList};
 
 use crate::Error;
-use crate::records::{AccountId, Order, Rules};
+use crate::records::{AccountId, Order, ProofId, Rules};
 use crate::service::Service;
 
 /// A proof that could not be read is tried again after this long. The origin fetches it anew meanwhile.
@@ -21,6 +23,10 @@ const SEEN_MAX: usize = SeederList::BARRED_MAX * 4;
 pub(super) struct Bans {
     /// The proofs that need not be read again, or only after some time.
     seen: BTreeMap<(PeerId, u64), Option<Instant>>,
+    /// The origin's convictions in this run.
+    posted: Option<Sharer>,
+    /// What has yet to be in the rules.
+    unsaved: BTreeSet<(AccountId, ProofId)>,
     /// The order for a least speed that this run's settings end. It is looked for only once, since a server that has yet to
     /// be restarted must not end one that was given under the new settings.
     outdated_speed: Option<Option<Order>>,
@@ -51,28 +57,32 @@ impl Bans {
     fn convict(&mut self, service: &Service, rules: &Rules, ledger: &Ledger) -> Result<(), Error> {
         let is_over = self.seen.len() >= SEEN_MAX;
         self.seen.retain(|_, until| !is_over && until.is_none_or(|it| it > Instant::now()));
-        let mut found = Vec::new();
-        for (file @ (culprit, _), proof) in service.monitor.proofs(|it| !self.seen.contains_key(it))
-        {
-            let Some(proof) = proof else {
-                self.seen.insert(file, Some(Instant::now() + PROOF_RETRY));
-                continue;
-            };
-            let grant = service.grant_in(&proof.ticket, &culprit, ledger);
-            let account = grant.filter(|it| !it.account.is_empty()).map(|it| AccountId(it.account));
-            let proof = (culprit, proof.signature.date);
-            match account.filter(|it| !ledger.pardons(proof.1) && !rules.has_acted_on(it, proof)) {
-                Some(account) => found.push((file, account, proof)),
-                None => _ = self.seen.insert(file, None),
-            }
+        let mut note = |culprit: PeerId, proof: &Proof| {
+            let grant = service
+                .grant_in(&proof.ticket, &culprit, ledger)
+                .filter(|it| !it.account.is_empty());
+            self.unsaved
+                .extend(grant.map(|it| (AccountId(it.account), (culprit, proof.signature.date))));
+        };
+        for (file, proof) in service.monitor.proofs(|it| !self.seen.contains_key(it)) {
+            self.seen.insert(file, proof.is_none().then(|| Instant::now() + PROOF_RETRY));
+            proof.inspect(|it| note(file.0, it));
         }
-        if !found.is_empty() {
+        let posted = self
+            .posted
+            .get_or_insert_with(|| service.convictions.for_a_node_of(ledger.game().id()));
+        let batches =
+            std::iter::repeat_with(|| posted.take(|_| true)).take_while(|it| !it.is_empty());
+        batches.flatten().for_each(|it| note(it.culprit(), it.proof()));
+        self.unsaved
+            .retain(|(id, proof)| !ledger.pardons(proof.1) && !rules.has_acted_on(id, *proof));
+        if !self.unsaved.is_empty() {
             service.records.change_rules(|rules| {
                 let order = rules.next_order(service.now_ms());
-                found.iter().for_each(|(_, id, proof)| rules.convict(id, *proof, order));
+                self.unsaved.iter().for_each(|(id, proof)| rules.convict(id, *proof, order));
             })?;
-            tracing::info!(proofs = found.len(), "accounts are banned for forged blocks");
-            self.seen.extend(found.into_iter().map(|it| (it.0, None)));
+            tracing::info!(proofs = self.unsaved.len(), "accounts are banned for forged blocks");
+            self.unsaved.clear();
         }
         Ok(())
     }

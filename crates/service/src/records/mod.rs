@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::accounts::Admission;
 use self::first_rules::FirstRules;
-pub(crate) use self::rules::{AccountId, Order, Rules};
+pub(crate) use self::rules::{AccountId, Order, ProofId, Rules};
 use crate::note::Note;
 use crate::{Error, lock};
 
