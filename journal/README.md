@@ -108,6 +108,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [Giving a peer less to do](less-to-do.md): arrival times and a longer period, fewer packets, and deadlines in place of ticks
 - [The cost of a payload](the-cost-of-a-payload.md)
 - [Whole batches, in turns](whole-batches-in-turns.md)
+- [Three rules that were tried and not kept](three-rules-that-were-not-kept.md): a busy origin's first copy, a seeder with no keys, and a restarted origin
 - [Packets beside QUIC](packets-beside-quic.md)
 - [Links without iroh](links-without-iroh.md), [an attack on them](attacking-the-handshake.md), and [the reports that we owe its maintainers](reports-for-noq-and-iroh.md)
 - [A 40 GB patch](a-40-gb-patch.md)

@@ -23,8 +23,10 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 - [A path around a cut, which honest peers could have found, was found late or never](a-path-was-found-late.md) (S2, partly mended; found as K14). A player that is cut off from the swarm can be late to expel a polluter, if it knows so many dead addresses that it cannot dial the one live address in time. Each dial takes 9 KB, which limits a slow line, and a peer may take 1.25 key intervals to notice that it is cut off.
 - [A path whose address is only hearsay is not tried for ever](a-path-known-only-by-hearsay.md) (S2, no fix is possible; found as K14). Expulsion is late if the only way across a split network is an address that the player has only heard of from other players, and it has used up the few dials that such an address is allowed.
 - [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) (S2, partly mended; found as new). If a firewall blocks a player's UDP just after a key has come, the player can take about 2.25 key intervals to expel a polluter that others caught with that key. Until the next key is due, it cannot tell the firewall from an idle swarm.
+- [A restarted origin is noticed only after one and a half intervals](a-restarted-origin-is-noticed-late.md) (S2, open; found as new). If the only origin is far away and restarts with an empty state folder just after a key, a polluter can stay in for about 2.3 key intervals.
 - [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) (S2, partly mended; found as new). To have a polluter expelled, a player must reach a peer that holds that part of the patch. It seldom can if the path leads through over a hundred other players, or if it gets no keys and more than eight of them have neighbours that falsely claim to hold it. The expulsion then waits until a holder is nearer. The bad blocks are never passed on.
 - [Peers that hold no release in common cannot link, so news between them is late](peers-with-no-common-release-stay-apart.md) (S2, open; found as new). Such peers trade no stamps or proofs until one of them has read its channel.
+- [Players that lose every region's seeders hear of a polluter late](players-that-lose-every-region-hear-of-a-polluter-late.md) (S2, open; found as new). If all seeders of a long list fail at once, players that have no other neighbour can take 2.3 key intervals to shut a polluter out, though the origins are up. That is worse than in 8d381e4a.
 - [The only bridge across a cut died before its link had opened](a-bridge-dies-before-its-link-opens.md) (S2, partly mended; found as new). If the network is split, and the only peer that knows both sides dies within a few round trips of being called, the sides may never learn of each other. They then hear of each other's culprits late.
 - [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) (S2, no fix is possible; found as C2, C3, B42). A player that can reach no origin and nobody honest who has that part of the patch cannot tell a bad block from a good one, so the two key intervals run only from when it can.
 - [A pause in a handshake puts off the next dial to an origin](a-pause-in-a-handshake-puts-off-the-next-dial.md) (S3, open; found as new). A peer that is paused in the middle of a call to an origin can wait up to 6.2 s after it wakes before it calls again. With a key interval of about 3 s or less, that can make an expulsion late.
@@ -53,14 +55,19 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 - [A wrong clock is not refused while an origin's only true time server has nothing to second it](a-lone-true-time-server-is-not-believed.md) (S3, no fix is possible; found as new). If most of an origin's time servers are down or false, and the origin was frozen meanwhile or started with a wrong clock, wrong clocks are served until a majority is back or another origin is heard. No bad block passes for it.
 - [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) (S3, partly mended; found as K17). A peer with a wrong clock whose only way to an origin is a peer behind a NAT, which must call it, can trade blocks for longer than a key interval before it is refused. No bad block passes for it.
 - [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) (S3, no fix is possible; found as K17, C7). While no origin that knows the time can be found, a wrong clock is refused only if earlier stamps or keys show it. Promise 5e allows that, and no bad block passes for it.
+- [NTS passes over a file of certificates that begins with a byte order mark](nts-passes-over-a-ca-file-with-a-byte-order-mark.md) (S3, open; found as new). NTS does not read an `SSL_CERT_FILE` that begins with a byte order mark, so the origin gets no time from a server that only that file vouches for.
 
 ## Slow downloads
 
 - [A player that has lost every link can fill a thin uplink with its own dials](an-isolated-players-dials-fill-its-uplink.md) (S2, open; found as new). A player with an uplink of about 0.2 Mbit/s that loses every link in a large launch may not link again. It then neither finishes nor hears of new culprits.
 - [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) (S2, partly mended; found as new). Under the least `--down-mbit`, 0.032, blocks take under a quarter of the limit beside a crowd, and a player may get none for minutes. With a key interval of 500 ms it may get none even from a lone origin.
 - [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) (S2, open; found as K19f). After the only origin of a large patch starts, some blocks cannot be checked by the MAC, and are not passed on meanwhile. That lasts for one read of the patch at best: for 40 GB, from ten seconds to four minutes on a small, busy machine. For 150 GB it was four minutes on eight busy hyperthreads.
+- [Players cancel a busy origin's blocks, and its first copy takes several times as long](players-cancel-a-busy-origins-first-copy.md) (S2, open; found as new). While one slow origin has the only copy and dozens of players ask it, they can wait over three times as long as one copy needs. No real run was followed to its end.
 - [While control messages filled a line, no block left it](control-messages-stopped-every-block.md) (S2, partly mended; found as new). If most peers are attackers who return as soon as they are expelled, a lone origin with under 1 Mbit/s has only about a tenth of its line left for blocks. Downloads then take several times as long. Neither longer entries in its log of culprits nor a larger share for blocks mended that.
+- [Without keys, a seeder sends every player the same missing part](without-keys-a-seeder-sends-everyone-the-same-part.md) (S2, open; found as new). With no origin in reach, players that lack the same part each fetch it from the seeders. Thirty players of one seeder took six times as long as with an origin.
 - [A player can fall behind early, and finish long after the rest](a-slow-player-falls-behind-early.md) (S3, open; found as new). In a launch of a hundred real players, one or two often finish 15 to 55% later than the rest. That is worse than in 7b128498.
+- [A policer of outgoing UDP keeps a player off TCP](a-policer-of-outgoing-udp-keeps-a-player-off-tcp.md) (S3, open; found as new). On a network that passes only a few outgoing UDP packets a second, a player can get under a tenth of its speed, and does not turn to TCP.
+- [A withdrawn rollout slows the players who had it](a-withdrawn-rollout-slows-the-players-who-had-it.md) (S3, open; found as new). A player that goes back to the live release after a rollout is withdrawn may get only 10 Mbit/s from the servers.
 - [Attackers that make a limited line seem full leave the player almost nothing](teasers-starve-a-limited-player.md) (S3, partly mended; found as new). Under a `--down-mbit` of less than 0.1, a player asks one sender at a time. An attacker that sends no block, but keeps the line looking full, can hold that turn for a minute. Allowing a second sender was tried, and at 0.05 Mbit/s no block came at all. Likewise, on a slow line that is full, a sender keeps its place as long as it delivers half of its share, so a quicker one waits for the time of three blocks. Strict turns mended that, but cost more than they gained.
 - [Attackers that really download can take much more than their share of the seeders' uplink](attackers-that-download-take-a-third.md) (S3, partly mended; found as K19 (j)). Attackers with thousands of tickets that download from every seeder took 30% of the seeders' uplink in a simulation, which could make a full launch miss its two hours. A list of seeders cuts that to about one patch for each ticket in each region.
 - [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) (S3, partly mended; found as B94). Attackers with many tickets who return as soon as they are expelled can take most of a line of 1 to 3 Mbit/s that others depend on, so that downloads take several times as long. Left to try: fewer blocks for new keys while culprits keep coming.
@@ -70,6 +77,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 ## Bandwidth
 
 - [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) (S3, open; found as B44). A mirror is asked for whole generations, so a player may take up to one generation more from it than it needs.
+- [A rebooted router leaves a player without its mapped port for up to an hour](a-rebooted-router-loses-a-players-port.md) (S3, open; found as new). After its router reboots, a player with `--map-port` does not map its port again for up to an hour, and some players cannot reach it meanwhile.
 - [A very short buffer passes for a policer](a-very-short-buffer-passes-for-a-policer.md) (S3, open; found as new). Behind a buffer of about 5 ms that another download keeps full, a player may take the loss for a policer and turn to TCP, which then takes more than its share of the line.
 - [Playing mode held a mirror to 4 Mbit/s](playing-mode-holds-a-mirror-to-4-mbit.md) (S3, partly mended; found as new). In playing mode, a player with only a mirror takes more than half of a line of under 8 Mbit/s. Give it a `--down-mbit`.
 - [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) (S3, partly mended; found as B83). With over 16 listed seeders, a caller that uses many homes can draw a few probes for each of its calls to its own address, beyond that address's limit. A hostile listed seeder can do the same to any address through its own players, and can keep calls from them. They can still dial out.
@@ -82,6 +90,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 - [`get` took a saved folder away for a repair that could not work](a-repair-that-cannot-work-takes-the-output-away.md) (S2, partly mended; found as new). On Windows a folder's rights are not asked for ahead. If they forbid a repair, `get` exits with 1 and leaves the saved folder at `OUTPUT.partial`. Correct the rights, and run it again. No test shows it, since that takes a real Windows.
 - [A channel called `release.manifest` bars every manifest](a-channel-called-release-manifest-bans-every-manifest.md) (S3, partly mended; found as new). While an origin follows a channel that is called `release.manifest`, `update` refuses a manifest of that name unless its release is live there. Give other releases a channel of their own.
 - [A later part waits while the last part's peer stays as a witness](a-later-part-waits-for-a-witness.md) (S3, open; found as new). A player that holds a proof which no origin has listed begins each later part up to two key intervals late. The game is playable meanwhile.
+- [A release that stays on beta shuts live players out](a-release-that-stays-on-beta-shuts-live-players-out.md) (S3, open; found as new). A player whose copy of its channel names a release that only another channel still serves is turned away. Its update fetches that release in vain, and without `--direct` it exits with 13.
 - [An obstacle in a later part was met only after the game had been changed](a-later-parts-obstacle-is-met-after-the-change.md) (S3, partly mended; found as new). In a game with no record, an obstacle in a part that is being added is met only after the other parts have been updated. The game is then playable.
 - [`status` beside an update made it fail](status-beside-an-update-makes-it-fail.md) (S3, partly mended; found as new). On Windows, a `status` or `verify` that began before this program's first update of a game has no file to lock, and may write none. It can end that one update with exit code 6, as if the game were running. Run the update again.
 
@@ -91,7 +100,14 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 
 ## Servers
 
+- [Seeders that starve their origin of processor time keep it starved](seeders-that-starve-their-origin-keep-it-starved.md) (S2, open; found as new). If hundreds of seeders start at once on the few cores that the origin also uses, their calls to each other keep those cores full, and keys stop until the origin gets a core of its own.
+- [A full store cannot be pruned](a-full-store-cannot-be-pruned.md) (S3, open; found as new). `prune` exits with 8 on a store whose disk is full, so a little room must first be made some other way.
+- [A list of seeders does not spare a lone origin](a-list-of-seeders-does-not-spare-a-lone-origin.md) (S3, open; found as new). If a game has only one origin, every player calls it at the start, however many seeders are listed.
+- [A new seeder of an open game is slowed](a-new-seeder-of-an-open-game-is-slowed.md) (S3, open; found as new). In a game with `--open`, a new seeder gets only 10 Mbit/s from the other servers once it has fetched 1.2 releases.
 - [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) (S3, partly mended; found as new). A seeder that calls the origins by a private address is relayed if it is the one that dials a player, or if its public address is a cloud's mapping and no signed list names it.
+- [A seeder with `--also` cuts its own link to an origin that follows a channel](an-also-seeder-cuts-its-own-link-to-a-following-origin.md) (S3, open; found as new). A seeder that serves two releases by `--also` keeps losing its link to an origin that serves them by `--follow`.
+- [An origin with only TCP open repairs its copy at 2 Mbit/s](an-origin-with-only-tcp-open-repairs-at-2-mbit.md) (S3, open; found as new). An origin whose port is open only for TCP fetches a lost copy from a seeder no faster than `--relay-mbit`, which is 2 by default.
+- [One outage of the origins links every seeder to every other for good](one-outage-links-every-seeder-to-every-other.md) (S3, open; found as new). After an outage of all origins, seeders keep the links that they made to each other, and so have fewer places for players until they restart.
 
 ## Withdrawals and stolen keys
 
