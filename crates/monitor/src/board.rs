@@ -150,7 +150,7 @@ impl Board {
                 if (status.detail.expelled as usize) < self.expulsions.len()
                     || self.status.is_some_and(|it| status.detail.expelled < it.0.detail.expelled)
                 {
-                    self.expulsions.retain(|_, it| it.proof.exists());
+                    self.expulsions.retain(|_, it| patchswarm_runtime::files::may_exist(&it.proof));
                 }
                 let most = self.lacking.filter(|it| it.0 >= status.done_bytes);
                 let is_lacking = status.detail.verified_bytes < status.total_bytes;
@@ -299,7 +299,7 @@ impl Board {
         let at_ms = at.unwrap_or_default().as_millis() as u64;
         self.expulsions.insert(culprit, Expulsion { at_ms, proof: proof.into() });
         if self.manifest.terms().open && self.expulsions.len() >= OPEN_EXPULSIONS_MAX {
-            self.expulsions.retain(|_, it| it.proof.exists());
+            self.expulsions.retain(|_, it| patchswarm_runtime::files::may_exist(&it.proof));
         }
     }
 }

@@ -41,6 +41,11 @@
 //! A peer has one thread for the network and the protocol, and a few for everything that touches
 //! payloads. Whatever waits for the disk to sync runs on a thread of its own.
 
+#![cfg_attr(
+    test,
+    allow(clippy::disallowed_methods, reason = "a test may take a failed look for an absent file")
+)]
+
 mod clock;
 mod code;
 mod controls;

@@ -49,9 +49,9 @@ fn statement_files(
     game: &Game,
 ) -> Result<Vec<(PatchId, PathBuf, bool)>, Error> {
     let mut all = Vec::new();
-    for top in folders.iter().filter(|it| it.is_dir()) {
+    for top in folders {
         let archives = game.owners().map(|key| (top.join("withdrawn").join(key.to_string()), true));
-        let inner = files::children(&top.join(INNER))?.into_iter().filter(|it| it.is_dir());
+        let inner = files::children(&top.join(INNER))?.into_iter();
         for (folder, is_archived) in
             archives.chain(inner.chain([top.clone()]).map(|it| (it, false)))
         {

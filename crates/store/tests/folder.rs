@@ -1,5 +1,7 @@
 //! A store that is a folder. The command's tests try a bucket, since its credentials come from the environment.
 
+#![allow(clippy::disallowed_methods, reason = "a test may take a failed look for an absent file")]
+
 use patchswarm_store::{Address, Error, Polled, S3Settings, Store};
 use tempfile::TempDir;
 

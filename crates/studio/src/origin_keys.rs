@@ -56,8 +56,8 @@ impl OriginSecret {
     /// Looks for the secret of `key` among the origins' and the spare keys in these folders.
     pub(crate) fn find(key: PeerId, folders: &[PathBuf]) -> Result<Option<Self>, Error> {
         for folder in folders {
-            let files = (0..ORIGINS_MAX).map(|index| folder.join(origin_name(index)));
-            for path in files.filter(|it| it.is_file()) {
+            let paths = (0..ORIGINS_MAX).map(|index| folder.join(origin_name(index)));
+            for path in paths.filter(|it| files::is_file(it).unwrap_or(true)) {
                 let secret = unless_forbidden(if_sound(Self::read(&path)))?;
                 if secret.as_ref().is_some_and(|it| it.key.id() == key) {
                     return Ok(secret);

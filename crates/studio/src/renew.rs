@@ -61,7 +61,9 @@ pub fn renew(options: &RenewOptions) -> Result<Renewal, Error> {
     let live = channel.live()?;
     let mut wanted = Wanted::new(own.game().owner(), &Given::Channel(channel.clone()));
     // The release's manifest has the origins too, and loose statements beside it.
-    wanted.releases.extend(channel.release(live).ok().filter(|it| it.location.is_file()));
+    wanted.releases.extend(
+        channel.release(live).ok().filter(|it| files::is_file(&it.location).unwrap_or(true)),
+    );
     if let Some(other) = &options.live_at {
         match Given::read(other)? {
             Given::Channel(other) => wanted.channels.push(other),

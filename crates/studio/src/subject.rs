@@ -321,7 +321,7 @@ fn uploads(file: &Path, location: &Path, manifest: &Manifest, ledger: &Ledger) -
     let mut uploads = Vec::<Upload>::new();
     for url in urls.iter().map(|it| statement_location(&shown(it.as_ref()))) {
         let second = is_withdrawn.then(|| Upload {
-            file: if loose.exists() { loose.clone() } else { file.into() },
+            file: if files::may_exist(&loose) { loose.clone() } else { file.into() },
             url: withdrawal_location(&url, manifest.id()),
         });
         for upload in [Upload { file: file.into(), url }].into_iter().chain(second) {

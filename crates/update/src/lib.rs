@@ -36,6 +36,11 @@
 //! This layer sits above the swarm, which sees a release as one plain patch of which each player
 //! wants some generations. `docs/guide/installs.md` is the guide.
 
+#![cfg_attr(
+    test,
+    allow(clippy::disallowed_methods, reason = "a test may take a failed look for an absent file")
+)]
+
 mod channel;
 mod error;
 pub mod format;

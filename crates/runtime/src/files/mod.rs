@@ -153,7 +153,7 @@ pub fn create_folder(place: impl Into<Place>) -> Result<(), Error> {
     let place = place.into();
     let path = &*place;
     let is_there = || match place.loose_folder() {
-        Some(_) => path.is_dir(),
+        Some(_) => is_folder(path).unwrap_or(false),
         None => place.kind().is_ok_and(|kind| kind == Kind::Folder),
     };
     if is_there() {
@@ -212,6 +212,11 @@ pub fn is_file(path: &Path) -> Result<bool, Error> {
 /// Whether the path leads to a folder.
 pub fn is_folder(path: &Path) -> Result<bool, Error> {
     Ok(metadata(path)?.is_some_and(|it| it.is_dir()))
+}
+
+/// False only if the path is known to be absent. For a caller whose next step reports what is wrong with it.
+pub fn may_exist(path: &Path) -> bool {
+    exists(path).unwrap_or(true)
 }
 
 /// Whether anything has this name, if only a link that leads nowhere.

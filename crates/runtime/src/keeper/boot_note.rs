@@ -96,7 +96,9 @@ fn runtime_folders() -> impl Iterator<Item = PathBuf> {
     let of_service = env::var_os("RUNTIME_DIRECTORY").and_then(|it| env::split_paths(&it).next());
     let of_user = env::var_os("XDG_RUNTIME_DIR").map(PathBuf::from);
     let named = of_service.into_iter().chain(of_user).chain(["/run".into()]);
-    let named = named.filter(|it| it.is_absolute() && it.is_dir()).map(|it| it.join("patchswarm"));
+    let named = named
+        .filter(|it| it.is_absolute() && files::is_folder(it).unwrap_or(true))
+        .map(|it| it.join("patchswarm"));
     named.chain(shared_memory())
 }
 

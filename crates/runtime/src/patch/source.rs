@@ -155,7 +155,7 @@ impl Source {
     fn ensure_objects_were_given(&self, found: &Version) -> Result<(), Error> {
         let was_served = self.state.ownership_of(&self.path).is_some() && found.len > 0;
         let mut paths = self.repair.manifest.objects().map(|it| self.path.join(it.path()));
-        let missing = paths.find(|it| !was_served && !it.exists());
+        let missing = paths.find(|it| !was_served && !crate::files::may_exist(it));
         missing.map_or(Ok(()), |path| Err(Error::NoObject(path)))
     }
 
@@ -205,7 +205,9 @@ impl Source {
             return self.patch.file.ensure_at(&self.path);
         } else if !self.forced {
             return match self.repair.is_ours()? {
-                Some(false) if !self.path.exists() => Err(Error::Moved(self.path.clone())),
+                Some(false) if !crate::files::exists(&self.path)? => {
+                    Err(Error::Moved(self.path.clone()))
+                }
                 Some(false) => Err(Error::Mismatch(self.path.clone())),
                 Some(true) | None => Ok(()),
             };

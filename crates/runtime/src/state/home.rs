@@ -127,9 +127,14 @@ pub(super) fn take_back(folder: &Place, fits: impl Fn(Identity) -> bool) -> Resu
         let kept = Identity::from_text(&files::text(&files::read_own(&place).ok()??)).ok()?;
         fits(kept.clone()).then_some((place, kept))
     };
-    let mut places =
-        [folder.join(COPIED)].into_iter().chain(earlier(folder).take_while(|it| it.exists()));
-    let Some((place, earlier)) = places.find_map(fitting) else { return Ok(false) };
+    let mut places = vec![folder.join(COPIED)];
+    for place in earlier(folder) {
+        if !files::exists(&place)? {
+            break;
+        }
+        places.push(place);
+    }
+    let Some((place, earlier)) = places.into_iter().find_map(fitting) else { return Ok(false) };
     let later = identity::read(folder).ok().flatten();
     identity::replace(folder, &earlier)?;
     // That may have been given a ticket too.

@@ -41,7 +41,10 @@ pub fn retire_state(state: &Path) -> Result<(), Error> {
         ["repair", "labels", "resume", "file", "paths", "identity", "ticket", "patchswarm"];
     const JOURNALS: [&str; 2] = ["culprits", "proofs"];
     let held = lock(state.into())?;
-    for path in files::children(state)?.iter().filter(|it| it.is_file()) {
+    for path in &files::children(state)? {
+        if !files::is_file(path)? {
+            continue;
+        }
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         let word = name.split(['.', '-']).next().unwrap_or_default();
         let is_blank = || files::read_small(path).is_ok_and(|it| it.iter().all(|&byte| byte == 0));

@@ -59,7 +59,8 @@ fn as_written(options: &Options) -> Vec<PathBuf> {
 /// manifest that has its name.
 fn refuse_damaged(path: PathBuf, options: &Options) -> Result<(), Error> {
     let bytes = files::read_small(&path)?;
-    let is_anothers = Statement::from_file(&bytes).is_err() && path.with_extension("").exists();
+    let is_anothers =
+        Statement::from_file(&bytes).is_err() && files::exists(&path.with_extension(""))?;
     let answer = Answer::File { bytes, second: Vec::new() };
     let meaning = answer.read(&options.manifest, &Place::File(path.with_extension(""))).meaning;
     if meaning == Meaning::DamagedWithdrawal && !is_anothers {

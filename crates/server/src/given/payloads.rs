@@ -10,7 +10,7 @@ use patchswarm_update::Release;
 pub(super) fn patch_in(path: &Path, manifest: &Manifest) -> PathBuf {
     let inside = path.join(Release::patch_name(manifest));
     let is_public =
-        manifest.index().is_some() && (inside.exists() || !is_the_patch(path, manifest));
+        manifest.index().is_some() && (files::may_exist(&inside) || !is_the_patch(path, manifest));
     if is_public { inside } else { path.into() }
 }
 
@@ -20,8 +20,8 @@ pub(super) fn has_a_patchs_name(path: &Path) -> bool {
 
 fn is_the_patch(path: &Path, manifest: &Manifest) -> bool {
     has_a_patchs_name(path)
-        || path.is_file()
-        || manifest.objects().any(|it| path.join(it.path()).exists())
+        || files::is_file(path).unwrap_or(false)
+        || manifest.objects().any(|it| files::may_exist(&path.join(it.path())))
 }
 
 /// What a seeder's state folder lies beside, so that its secret is never inside what is published:
@@ -64,9 +64,12 @@ pub(super) fn share_objects(all: &[Options]) -> Result<(), Error> {
     let is_served = |it: &Manifest| it.layout().has_objects() && it.withdrawal().is_none();
     for (place, (manifest, own)) in folders.iter().enumerate().filter(|it| is_served(it.1.0)) {
         let mut missing =
-            manifest.objects().map(|it| it.path()).filter(|it| !own.join(it).exists());
+            manifest.objects().map(|it| it.path()).filter(|it| !files::may_exist(&own.join(it)));
         let shared = missing.try_for_each(|name| {
-            let found = folders.iter().map(|it| it.1.join(&name)).find(|it| it.is_file());
+            let found = folders
+                .iter()
+                .map(|it| it.1.join(&name))
+                .find(|it| files::is_file(it).unwrap_or(false));
             found.map_or(Ok(()), |from| link_or_copy(&from, &own.join(&name)))
         });
         match shared {

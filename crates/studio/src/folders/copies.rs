@@ -188,7 +188,7 @@ impl LedgerCopy {
         let Located { manifest, location } = self.release()?;
         let is_public = is_a_release(manifest) && location.ends_with(Release::MANIFEST);
         let objects = location.with_file_name(Release::patch_name(manifest));
-        (is_public && objects.exists()).then(|| statement_location(&objects))
+        (is_public && files::may_exist(&objects)).then(|| statement_location(&objects))
     }
 
     /// The file's contents under this ledger.

@@ -80,7 +80,7 @@ impl FolderList {
 
     /// Adds the folder in which a channel is to be written, and makes it if need be.
     pub(crate) fn add_site(&mut self, folder: &Path) -> Result<(), Error> {
-        if !folder.exists() {
+        if !files::exists(folder)? {
             crate::site::create(folder)?;
             self.made = Some(folder.into());
         }
@@ -110,7 +110,9 @@ impl FolderList {
 
     /// Each release's `--out` has its own copy of the key, so a noted one's note counts too.
     fn add_noted(&mut self) -> Result<(), Error> {
-        let is_an_out = |it: &Path| it.join(PUBLIC).is_dir() && !it.join(RELEASES).is_dir();
+        let has = |it: &Path, name| files::is_folder(&it.join(name)).ok();
+        let is_an_out =
+            |it: &Path| (has(it, PUBLIC), has(it, RELEASES)) == (Some(true), Some(false));
         let (mut next, mut outs) =
             (0, self.folders.iter().filter(|it| is_an_out(&it.real)).count());
         while let Some(Folder { path, role, .. }) = self.folders.get(next) {

@@ -184,7 +184,10 @@ impl Folders {
         let copies = site.flat_map(|site| {
             self.wanted.releases.iter().map(move |it| site::manifest_in(&site, it.manifest.id()))
         });
-        copies.filter(|it| it.exists()).map(|it| statement_location(&it)).collect()
+        copies
+            .filter(|it| patchswarm_runtime::files::may_exist(it))
+            .map(|it| statement_location(&it))
+            .collect()
     }
 
     /// A withdrawal also gets a file of its own, beside each copy of the manifest and beside a site's objects. A
@@ -196,7 +199,10 @@ impl Folders {
             let Some(withdrawal) = ledger.withdrawal(patch) else { continue };
             let holds_it = |it: &&Found| match (it.copy.release(), it.copy.channel()) {
                 (Some(release), _) => release.manifest.id() == patch,
-                (_, Some(_)) => site::manifest_in(&folder_of(&it.copy.path), patch).exists(),
+                (_, Some(_)) => patchswarm_runtime::files::may_exist(&site::manifest_in(
+                    &folder_of(&it.copy.path),
+                    patch,
+                )),
                 _ => false,
             };
             let places = self.copies.iter().filter(|it| it.copy.is_local()).filter(holds_it);
@@ -211,7 +217,9 @@ impl Folders {
             let mut releases = self.copies().filter_map(|it| it.release());
             releases.any(|it| it.location == crate::paths::public_manifest(folder))
         };
-        role == Role::Keys || (folder.join("publisher.key").is_file() && holds_a_release())
+        role == Role::Keys
+            || (patchswarm_runtime::files::may_exist(&folder.join("publisher.key"))
+                && holds_a_release())
     }
 }
 
@@ -222,7 +230,9 @@ impl Found {
         let live = ledger.channel(&channel.name).and_then(|it| it.live);
         let location =
             live.filter(|it| channel.live().ok() != Some(*it)).map(|it| channel.location_of(it));
-        location.is_some_and(|it| !patchswarm_runtime::is_url(&it) && !it.exists())
+        location.is_some_and(|it| {
+            !patchswarm_runtime::is_url(&it) && !patchswarm_runtime::files::may_exist(&it)
+        })
     }
 
     fn takes(&self, ledger: &Ledger) -> bool {

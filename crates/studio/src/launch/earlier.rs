@@ -41,7 +41,8 @@ impl Sources<'_> {
         product: &str,
         release: Option<Located>,
     ) -> Result<Folders, Error> {
-        let of_the_publisher = self.publisher_key.filter(|it| it.is_file()).map(folder_of);
+        let of_the_publisher =
+            self.publisher_key.filter(|it| files::is_file(it).unwrap_or(true)).map(folder_of);
         let keys = Vec::from_iter(self.keys.into_iter().chain(of_the_publisher.as_deref()));
         let named =
             self.channel.map(|it| &it.location).into_iter().chain(self.base.map(|it| &it.location));

@@ -39,7 +39,8 @@ impl Out {
                 return Err(Error::OutInsidePatch(path.into()));
             }
         }
-        let is_absent = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
+        let is_absent =
+            |folder: &&Path| !folder.as_os_str().is_empty() && !files::may_exist(folder);
         let made = path.ancestors().take_while(is_absent).map(Path::to_owned).collect();
         files::create_folder(path)?;
         let lock = Lock::on_folder(path)?.ok_or_else(|| Error::OutInUse(path.into()))?;

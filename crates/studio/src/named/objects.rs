@@ -43,7 +43,7 @@ impl Scratch {
             // A command makes `objects` only once it holds the lock.
             if is_ours
                 && !folder.is_symlink()
-                && folder.join(Release::OBJECTS).is_dir()
+                && files::is_folder(&folder.join(Release::OBJECTS)).unwrap_or(false)
                 && matches!(Lock::on_folder(&folder), Ok(Some(_)))
             {
                 fs::remove_dir_all(&folder).ok();

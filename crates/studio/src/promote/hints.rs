@@ -103,7 +103,8 @@ impl Past {
         let bases = self.bases(live, &[], channel);
         for patch in self.0.iter().map(|it| it.hint.patch).filter(|it| bases.contains(it)) {
             let location = source.location_of(patch);
-            if hints.iter().any(|it| it.patch == patch) || !(is_url(&location) || location.exists())
+            if hints.iter().any(|it| it.patch == patch)
+                || !(is_url(&location) || patchswarm_runtime::files::exists(&location)?)
             {
                 continue;
             }

@@ -136,7 +136,7 @@ pub fn promote(options: &PromoteOptions) -> Result<Promotion, Error> {
     let mut advice = advice::about_origins(&release, &past, &channels, &promoter.name);
     advice.extend(renewer.advice());
     if options.previous_key.is_some()
-        && patchswarm_runtime::seeder_list_location(&options.channel).exists()
+        && files::may_exist(&patchswarm_runtime::seeder_list_location(&options.channel))
     {
         advice.push(Advice::SignSeedersAgain);
     }

@@ -191,7 +191,11 @@ fn game_of(folders: &Folders, publisher: PeerId, options: &LaunchOptions) -> Res
 
 /// Later commands may be given the key in either folder. An archive of releases may be read-only.
 fn note_the_release(options: &LaunchOptions) {
-    let named = options.publisher_key.iter().filter(|it| it.is_file()).map(|it| folder_of(it));
+    let named = options
+        .publisher_key
+        .iter()
+        .filter(|it| files::is_file(it).unwrap_or(true))
+        .map(|it| folder_of(it));
     for keys in named.chain(options.keys.clone()) {
         if let Err(error) = note::add(&keys, &options.out) {
             tracing::info!(%error, "the release's folder is not noted beside the earlier key");

@@ -6,7 +6,7 @@ use patchswarm_runtime::{Error, files};
 
 /// Makes a folder and any missing parents, so that everyone may read those.
 pub(crate) fn create(folder: &Path) -> Result<(), Error> {
-    let existing = folder.ancestors().find(|it| it.as_os_str().is_empty() || it.exists());
+    let existing = folder.ancestors().find(|it| it.as_os_str().is_empty() || files::may_exist(it));
     files::create_folder(folder)?;
     let_all_read(existing.unwrap_or(folder), &[folder.into()]);
     Ok(())

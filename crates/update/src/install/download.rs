@@ -342,9 +342,9 @@ impl Download {
         let object =
             manifest.object(layout.generation_at(offset)).ok_or(io::ErrorKind::NotFound)?;
         let path = Self::path_of(disk, object);
-        let partial = Some(with_suffix(&path, PARTIAL)).filter(|it| it.exists());
-        reading::read_from(&disk.place(&partial.unwrap_or(path)), offset % layout.stride(), buffer)
-            .map(drop)
+        let partial = with_suffix(&path, PARTIAL);
+        let path = if partial.try_exists()? { partial } else { path };
+        reading::read_from(&disk.place(&path), offset % layout.stride(), buffer).map(drop)
     }
 
     /// Like [`read`](Self::read), from the saved objects. If one has gone, the step fails its hash.

@@ -76,7 +76,12 @@ impl FolderLock {
         patience: Duration,
         pace: &Pace,
     ) -> Option<Self> {
-        let can_be_locked = if cfg!(windows) { folder.is_file() } else { folder.is_dir() };
+        let can_be_locked = if cfg!(windows) {
+            patchswarm_runtime::files::is_file(folder)
+        } else {
+            patchswarm_runtime::files::is_folder(folder)
+        }
+        .unwrap_or(true);
         let (file, since) = (can_be_locked.then(|| File::open(folder))?.ok()?, Instant::now());
         loop {
             match lock(&file) {

@@ -97,7 +97,9 @@ pub(super) fn place_folder(
         return leave_folder(install, &old).and_then(|()| disk.try_rename(&old, &new));
     }
     // A folder that the build leaves empty may be the player's own link to anywhere.
-    let link = under_old_name(&new, spellings, false)?.filter(|it| it.is_dir());
+    let leads_to_a_folder =
+        |it: &PathBuf| patchswarm_runtime::files::is_folder(it).unwrap_or(false);
+    let link = under_old_name(&new, spellings, false)?.filter(leads_to_a_folder);
     match link.filter(|_| install.build().inside(path).is_empty()) {
         Some(link) => install.note_begun().and_then(|()| disk.try_rename(&link, &new)),
         None => disk.make_folder(&new),

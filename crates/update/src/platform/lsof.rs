@@ -35,7 +35,8 @@ pub(crate) fn find_users(paths: &BTreeSet<PathBuf>) -> Result<Users, Error> {
             [b'c', value @ ..] => name = String::from_utf8_lossy(value),
             [b'n', value @ ..] => {
                 let path = paths.get(Path::new(OsStr::from_bytes(&unescaped(value))));
-                let file = path.filter(|path| !path.is_dir());
+                let file = path
+                    .filter(|path| !patchswarm_runtime::files::is_folder(path).unwrap_or(false));
                 users.extend(file.map(|path| (path.clone(), format!("{name} (process {id})"))));
             }
             _ => {}

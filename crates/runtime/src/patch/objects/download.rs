@@ -128,7 +128,7 @@ impl ObjectDownload {
     /// The objects that have a file here, whichever release they are of.
     pub(crate) fn objects_present(&self) -> Result<HashSet<Digest>, Error> {
         let mut present = HashSet::new();
-        for folder in files::children(self.output())?.iter().filter(|it| it.is_dir()) {
+        for folder in &files::children(self.output())? {
             let hash = |it: PathBuf| it.file_stem()?.to_str()?.parse::<Digest>().ok();
             // Such as `lost+found`, which holds no objects.
             present.extend(files::children(folder).into_iter().flatten().filter_map(hash));
