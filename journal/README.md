@@ -157,6 +157,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [The ledger: its format, and what the model changed](the-ledger.md)
 - [The ledger's second format](the-second-ledger.md)
 - [A swap with no lock](a-swap-with-no-lock.md), and a bucket's faults
+- [What the mends of 8d381e4a changed in its bugs' scripts](what-the-mends-of-8d381e4a-changed.md)
 - [Whose release is signed again](whose-release-is-signed-again.md): `revoke --keep`, and what a handover ends
 - [Random histories of a game's life](a-games-life.md)
 - [The studio's commands on the ledger](the-studios-folders.md)

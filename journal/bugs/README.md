@@ -92,7 +92,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 - [A later part waits while the last part's peer stays as a witness](a-later-part-waits-for-a-witness.md) (S3, open; found as new). A player that holds a proof which no origin has listed begins each later part up to two key intervals late. The game is playable meanwhile.
 - [A release that stays on beta shuts live players out](a-release-that-stays-on-beta-shuts-live-players-out.md) (S3, open; found as new). A player whose copy of its channel names a release that only another channel still serves is turned away. Its update fetches that release in vain, and without `--direct` it exits with 13.
 - [An obstacle in a later part was met only after the game had been changed](a-later-parts-obstacle-is-met-after-the-change.md) (S3, partly mended; found as new). In a game with no record, an obstacle in a part that is being added is met only after the other parts have been updated. The game is then playable.
-- [`status` beside an update made it fail](status-beside-an-update-makes-it-fail.md) (S3, partly mended; found as new). On Windows, a `status` or `verify` that began before this program's first update of a game has no file to lock, and may write none. It can end that one update with exit code 6, as if the game were running. Run the update again.
+- [`status` beside an update made it fail](status-beside-an-update-makes-it-fail.md) (S3, partly mended; found as new). On Windows, a `status` or `verify` that began before this program's first update of a game has no file to lock, and may write none. If it holds one file for over 10 s, it can end that one update with exit code 6, as if the game were running. Run the update again.
 
 ## Mistakes in a release
 

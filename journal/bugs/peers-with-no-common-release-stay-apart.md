@@ -15,6 +15,6 @@ held a later release. It learned of a culprit after two key intervals, when it h
 A player starts with one release, so a newcomer and a peer that has missed a promotion may have none in common.
 
 **What it costs.** Time only, and only where no origin is in reach, since an origin's refusal brings the ledger. The checker excuses the first seconds of a peer that has just started, and no more.
-The family's test allows three late launches.
+Of the 64 launches in the family's test only seed 63 is late, as it was at 8d381e4a, and its cause is not traced. It is the expected failure `so_do_the_late_ones`, in `lab/sim/tests/hotfixes.rs`, and no other launch may be late.
 
 **Still open.** Such peers trade no stamps or proofs until one of them has read its channel.

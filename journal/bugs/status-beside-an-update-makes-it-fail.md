@@ -18,5 +18,5 @@ Found as new. Severity S3. Partly mended.
 
 **Cost.** The update may wait for as long as they read, up to ten minutes.
 
-**Still open.** On Windows, a `status` or `verify` that began before this program's first update of a game has no file to lock, and may write none. It can end that one update with exit code 6, as if the game were running. Run the update again.
+**Still open.** On Windows, a `status` or `verify` that began before this program's first update of a game has no file to lock, and may write none. If it holds one file for over 10 s, it can end that one update with exit code 6, as if the game were running. Run the update again.
 The expected failure is `nor_is_one_that_began_before_the_games_first_update`.

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use crate::channels::{LIVE, pin, promote};
 use crate::harness::{Launch, MIB, Process};
@@ -101,7 +102,7 @@ fn status_is_not_taken_for_the_running_game() {
     let _origin = updates::origin(&launch, "");
     let asking = launch.command(&format!("status {MANIFEST} --install game"));
     let start = || Process::spawn(update(&launch, "--json"));
-    assert_eq!(update_beside_status(&launch, &asking, start), (true, Some(0)));
+    assert_eq!(update_beside_status(&launch, &asking, Duration::ZERO, start), (true, Some(0)));
     assert_holds(&launch, "game", "v2");
 }
 
@@ -109,6 +110,7 @@ fn status_is_not_taken_for_the_running_game() {
 pub(crate) fn update_beside_status(
     launch: &Launch,
     asking: &Command,
+    held_for: Duration,
     start: impl FnOnce() -> Process,
 ) -> (bool, Option<i32>) {
     let read = launch.path("game/dropped").canonicalize().unwrap();
@@ -126,7 +128,9 @@ pub(crate) fn update_beside_status(
     };
     let mut player = start();
     player.wait_until(|it| it["phase"] == "committing");
-    let has_waited = (0..3).all(|_| player.wait_until(|it| it["event"] == "progress").is_some());
+    let since = Instant::now();
+    let mut reports = (0..).take_while(|count| *count < 3 || since.elapsed() < held_for);
+    let has_waited = reports.all(|_| player.wait_until(|it| it["event"] == "progress").is_some());
     let resume = Command::new("sh").args(["-c", &format!("kill -CONT {stopped}")]).status();
     assert!(resume.unwrap().success());
     status.expect_success();

@@ -239,7 +239,9 @@ fn beside_status(has_run: bool) -> (bool, Option<i32>) {
     let launch = released_without_links();
     let _origin = updates::origin(&launch, "");
     has_run.then(|| update(&launch, "--fetch-only").expect_success());
-    update_beside_status(&launch, &command(&launch, "status"), || update(&launch, ""))
+    // Both outlast the 10 s for which an update waits for any program. One that gives up ends the hold.
+    let held_for = std::time::Duration::from_secs(if has_run { 15 } else { 60 });
+    update_beside_status(&launch, &command(&launch, "status"), held_for, || update(&launch, ""))
 }
 
 #[test]
