@@ -14,8 +14,9 @@ Found as new. Severity S3. Open.
 
 **Fix.** None yet. Left to try: keep a file in reserve, which `prune` deletes first.
 
-**Test.** It has no expected failure yet. One would need a small file system of its own, and so root.
+**Test.** The expected failure below first prunes the same store on a disk with room. Where it cannot mount a small disk, it says SKIPPED.
 
 **Cost.** None.
 
 **Still open.** `prune` exits with 8 on a store whose disk is full, so a little room must first be made some other way.
+The expected failure is `a_store_on_a_full_disk_is_pruned`, in `crates/cli/tests/commands/pruning.rs`.

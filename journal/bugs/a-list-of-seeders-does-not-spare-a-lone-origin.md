@@ -14,8 +14,9 @@ Found as new. Severity S3. Open.
 
 **Fix.** None yet. Left to try: want no more origins than the manifest has.
 
-**Test.** It has no expected failure yet.
+**Test.** In the expected failure below, all 30 players call a lone origin, and one calls if there are two.
 
 **Cost.** None.
 
 **Still open.** If a game has only one origin, every player calls it at the start, however many seeders are listed.
+The expected failure is `a_long_list_spares_a_lone_origin_as_it_does_two`, in `crates/protocol/tests/rules/listed_seeders.rs`.

@@ -14,8 +14,9 @@ Found as new. Severity S3. Open.
 
 **Fix.** None yet. Left to try: in an open game, allow for the distinct objects of all shared releases.
 
-**Test.** It has no expected failure yet.
+**Test.** The expected failure below first shows that a closed game's seeder is not slowed.
 
 **Cost.** None.
 
 **Still open.** In a game with `--open`, a new seeder gets only 10 Mbit/s from the other servers once it has fetched 1.2 releases.
+The expected failure is `a_new_seeder_of_an_open_game_fetches_all_its_releases_at_full_speed`, in `crates/protocol/tests/rules/game_swarm/allowances.rs`.

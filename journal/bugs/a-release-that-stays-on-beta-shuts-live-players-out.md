@@ -15,8 +15,9 @@ With no second channel it went on to the new release. It takes `--earlier 0` or 
 
 **Fix.** None yet. Left to try: ask whether the ticket's own channels do, and open the link for ledgers alone.
 
-**Test.** It has no expected failure yet.
+**Test.** The expected failure below first shows that the player keeps its link if there is no beta.
 
 **Cost.** None.
 
 **Still open.** A player whose copy of its channel names a release that only another channel still serves is turned away. Its update fetches that release in vain, and without `--direct` it exits with 13.
+The expected failure is `a_live_player_with_a_stale_ledger_is_let_in_though_a_beta_still_serves_its_release`, in `crates/protocol/tests/rules/game_swarm/statements.rs`.

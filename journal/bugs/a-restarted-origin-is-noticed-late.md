@@ -15,8 +15,9 @@ With a round trip of 300 ms it took 1.74. An origin that keeps its state calls i
 
 **Fix.** None yet. [An attempt](../three-rules-that-were-not-kept.md) took two missed tripwires for a dead origin. It gave 0.94 to 1.45 intervals in six real launches, but was not tested enough to keep.
 
-**Test.** It has no expected failure yet.
+**Test.** The expected failures below each show one cause in a single node. Neither times an expulsion.
 
 **Cost.** None.
 
 **Still open.** If the only origin is far away and restarts with an empty state folder just after a key, a polluter can stay in for about 2.3 key intervals.
+The expected failures are `an_origin_whose_tripwires_stop_is_dialled_again_within_the_interval` and `a_new_link_to_an_origin_brings_it_a_seal_at_once`, in `crates/protocol/tests/rules/silenced_origins.rs`.

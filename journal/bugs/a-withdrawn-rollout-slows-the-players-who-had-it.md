@@ -14,8 +14,9 @@ Found as new. Severity S3. Open.
 
 **Fix.** None yet. Left to try: begin a period whenever what a channel offers changes.
 
-**Test.** It has no expected failure yet.
+**Test.** The expected failure below first shows that a promotion sends the same player back at full speed.
 
 **Cost.** None.
 
 **Still open.** A player that goes back to the live release after a rollout is withdrawn may get only 10 Mbit/s from the servers.
+The expected failure is `the_players_of_a_withdrawn_rollout_go_back_at_full_speed`, in `crates/protocol/tests/rules/game_swarm/allowances.rs`.

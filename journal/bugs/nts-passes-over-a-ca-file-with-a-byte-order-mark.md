@@ -12,9 +12,9 @@ Found as new. Severity S3. Open.
 
 **Cause.** The NTS library loads its own roots, and does not use `crates/mirror/src/certificates.rs`.
 
-**Fix.** None yet. Left to try: give the library the roots that HTTPS uses.
+**Fix.** None yet, though the error now names the mark. Left to try: give the library the roots that HTTPS uses.
 
-**Test.** It has no expected failure yet. One would need a real NTS server.
+**Test.** It has no expected failure yet. It has been shown only by waiting in vain for a real NTS server's time.
 
 **Cost.** None.
 

@@ -15,8 +15,9 @@ Found as new. Severity S3. Open.
 **Fix.** None yet. Two rough trials each passed this case, and were not run against the other tests. A limit of twelve chosen links left 50 links, and stopping a whole seeder's dials at 24 left 41.
 Left to try: bound a seeder's links to seeders, and shed the surplus once an origin answers.
 
-**Test.** It has no expected failure yet.
+**Test.** In the expected failure below, a seeder keeps all 100 links of an outage, and has 4 if there was none.
 
 **Cost.** None.
 
 **Still open.** After an outage of all origins, seeders keep the links that they made to each other, and so have fewer places for players until they restart.
+The expected failure is `a_seeder_sheds_the_links_of_an_outage_once_an_origin_is_back`, in `crates/protocol/tests/rules/listed_seeders.rs`.

@@ -14,8 +14,9 @@ Found as new. Severity S2. Open.
 
 **Fix.** None yet. [An attempt](../three-rules-that-were-not-kept.md) waited for an origin that is heard, and named cancelled blocks again. It helped in the simulator, and was not shown to on real processes.
 
-**Test.** It has no expected failure yet.
+**Test.** The expected failures below each show one cause in a single node.
 
 **Cost.** None.
 
 **Still open.** While one slow origin has the only copy and dozens of players ask it, they can wait over three times as long as one copy needs. No real run was followed to its end.
+The expected failures are `a_player_waits_for_a_busy_origin_unless_somebody_else_has_the_generation` and `blocks_that_never_left_are_named_again`, in `crates/protocol/tests/rules/first_copies.rs`.

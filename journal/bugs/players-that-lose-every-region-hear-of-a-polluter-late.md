@@ -15,8 +15,9 @@ With one region left they took 1.3 to 1.4. **This is a regression:** one run of 
 
 **Fix.** None yet. Left to try: end the sparing once the new region's first dials go unanswered, and count it from the last stamp, so that it ends by 3T/2.
 
-**Test.** It has no expected failure yet.
+**Test.** In the expected failure below, 16 of 20 players have called no origin 3T/2 after the crash. It does not time an expulsion. The older test beside it allows 5T/2, and so missed this.
 
 **Cost.** None.
 
 **Still open.** If all seeders of a long list fail at once, players that have no other neighbour can take 2.3 key intervals to shut a polluter out, though the origins are up. That is worse than in 8d381e4a.
+The expected failure is `a_player_whose_every_region_fails_calls_the_origins_within_an_interval_and_a_half`, in `crates/protocol/tests/rules/listed_seeders.rs`.

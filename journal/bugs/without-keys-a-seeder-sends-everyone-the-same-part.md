@@ -14,8 +14,9 @@ Found as new. Severity S2. Open.
 
 **Fix.** None yet. [An attempt](../three-rules-that-were-not-kept.md) gave each generation to one taker first. Real players then waited 71 s, which is still too long.
 
-**Test.** It has no expected failure yet.
+**Test.** In the expected failure below, 24 simulated players wait 61 s beside a seeder that could send everything in 11 s. It allows 40 s.
 
 **Cost.** None.
 
 **Still open.** With no origin in reach, players that lack the same part each fetch it from the seeders. Thirty players of one seeder took six times as long as with an origin.
+The expected failure is `without_keys_a_seeder_sends_each_missing_generation_about_once`, in `lab/sim/tests/waits.rs`.

@@ -78,3 +78,24 @@ fn a_player_that_has_saved_to_a_slow_disk_goes_on_serving() {
     // It serves for a third of their download, unless its drive stands still after the save.
     assert!(report.players_share > 0.29, "{report}");
 }
+
+/// The origin dies with about half of the patch out. The seeder could send all of it in 11 s.
+#[test]
+#[should_panic(expected = "known issue: a seeder sent everyone the same part")]
+fn without_keys_a_seeder_sends_each_missing_generation_about_once() {
+    let report = launch(
+        r#"
+        patch_mib = 4
+        key_interval_s = 2.0
+        group = [
+            { name = "origin", role = "origin", count = 1, up_mbit = 6, down_mbit = 100 },
+            { name = "seeder", role = "seeder", count = 1, up_mbit = 3, down_mbit = 100 },
+            { name = "home", role = "player", count = 24, up_mbit = 20, down_mbit = 100 },
+        ]
+        fault = [{ at_s = 2.3, kind = "crash", group = "origin" }]"#,
+    );
+    assert!(
+        report.wait_p99_s < 40.0,
+        "known issue: a seeder sent everyone the same part\n{report}"
+    );
+}

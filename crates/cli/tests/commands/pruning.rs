@@ -86,6 +86,34 @@ fn in_a_folder() {
     assert_eq!([count("www/releases"), count("www/objects")], [1, 2]);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "known issue: a full store cannot be pruned")]
+fn a_store_on_a_full_disk_is_pruned() {
+    use crate::update_faults::{can_run, under};
+
+    let can_mount = can_run("unshare --map-root-user --mount mount -t tmpfs none /tmp");
+    assert!(can_mount, "known issue: a full store cannot be pruned");
+    let game = game(None);
+    push_all(&game, [1]);
+    game.succeed(&format!("{} --no-base --force", push_line(&game, 2, 2)));
+    game.launch.copy("www", "whole");
+    // Each run has a copy of the store on a small disk, which is filled before the command `last`.
+    let prune = |last: &str| {
+        let script = format!(
+            "mount -t tmpfs -o size=4m none www && cp -R whole/. www && \
+             ! cat /dev/zero > www/filler && {last} && exec \"$@\""
+        );
+        let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", &script, "-"];
+        under(&unshare, &game.command(ALL_OLD)).end()
+    };
+    let (code, errors) = prune("rm www/filler");
+    assert_eq!(code, Some(0), "{errors}");
+    let (code, errors) = prune("true");
+    assert_ne!(code, Some(8), "known issue: a full store cannot be pruned: {errors}");
+    assert_eq!(code, Some(0), "{errors}");
+}
+
 #[test]
 fn in_a_bucket() {
     Server::minio().map(|it| game(Some(it))).inspect(only_what_no_kept_release_needs_is_deleted);

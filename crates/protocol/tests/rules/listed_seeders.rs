@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use patchswarm_protocol::wire::{Contact, Message, Status};
 use patchswarm_protocol::{Input, Role};
-use patchswarm_trust::{ListedSeeder, SeederList};
+use patchswarm_trust::{ListedSeeder, SeederList, Terms};
 
 use crate::ATTACKER;
 use crate::rig::{
@@ -315,6 +315,94 @@ fn a_player_whose_every_region_fails_calls_the_origins_in_good_time() {
         run_through_a_crash(&mut rig, 25, |_| false);
         assert!(has_called_an_origin(&rig), "player {name}");
     }
+}
+
+/// A handshake and the log of culprits must still fit into the two intervals.
+/// See journal/bugs/players-that-lose-every-region-hear-of-a-polluter-late.md.
+#[test]
+#[should_panic(expected = "known issue: the origins were spared for too long")]
+fn a_player_whose_every_region_fails_calls_the_origins_within_an_interval_and_a_half() {
+    let launch = launch();
+    let late = Vec::from_iter((10..30).filter(|&name| {
+        let mut rig = player(&launch, name);
+        settle(&mut rig, name);
+        run_through_a_crash(&mut rig, 15, |_| false);
+        !has_called_an_origin(&rig)
+    }));
+    assert!(late.is_empty(), "known issue: the origins were spared for too long by {late:?}");
+}
+
+/// How many of thirty players call an origin as they start, if the game has so many origins.
+fn first_callers(origins: usize) -> usize {
+    let launch = Launch::of_generations(1);
+    let terms = launch.manifest.terms().clone();
+    let launch = launch.under(Terms { origins: terms.origins[..origins].to_vec(), ..terms });
+    let mut rig = Rig::new(&listing(launch, &REGIONS.map(Vec::from_iter)), Role::Player);
+    let calls = |&name: &Name| {
+        become_peer(&mut rig, name);
+        run(&mut rig, 16, |_| true);
+        let has_called = has_called_an_origin(&rig);
+        seeders(&rig).into_iter().for_each(|it| rig.hang_up(it));
+        has_called
+    };
+    (10..40).filter(calls).count()
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lone origin was not spared")]
+fn a_long_list_spares_a_lone_origin_as_it_does_two() {
+    let [of_two, of_one] = [2, 1].map(first_callers);
+    assert!(of_two <= 15, "{of_two}");
+    assert!(
+        of_one <= 15,
+        "known issue: a lone origin was not spared: {of_one}, and {of_two} of two"
+    );
+}
+
+/// A seeder's links to the hundred others, a minute after its origin was away for so many intervals.
+fn links_after_an_outage(intervals: u32) -> usize {
+    let launch = listing(Launch::of_generations(1), &[NEAR.take(101).collect()]);
+    let mut rig = Rig::new(&launch, Role::Seeder);
+    become_peer(&mut rig, NEAR.start);
+    let run_beside_the_origin = |rig: &mut Rig, intervals| {
+        assert!(rig.link(ORIGIN));
+        for _ in 0..intervals * 10 {
+            run(rig, 1, |_| true);
+            rig.stamp_seals(ORIGIN).into_iter().for_each(|stamp| rig.say(ORIGIN, stamp));
+        }
+        assert!(rig.link_to(ORIGIN).is_some());
+    };
+    run_beside_the_origin(&mut rig, 3);
+    rig.hang_up(ORIGIN);
+    let address = |name| SocketAddr::from(([127, 0, 0, 1], name)).into();
+    let contact = |name| Contact { peer: id(name), address: address(name), seeder: true };
+    let mut others = NEAR.skip(1).take(100).map(contact).cycle();
+    for _ in 0..intervals * 10 {
+        // The others take calls and name each other, but have no stamps or keys to pass on.
+        rig.wait(INTERVAL / 10);
+        for name in std::mem::take(&mut rig.dialled_addresses).iter().map(SocketAddr::port) {
+            rig.connect(name, true);
+            rig.say(name, Message::Hello(rig.hello(Some(rig.launch.ticket(name)), true)));
+        }
+        for (name, message) in std::mem::take(&mut rig.sent) {
+            if message == Message::GetPeers {
+                rig.say(name, Message::Peers(others.by_ref().take(20).collect()));
+            }
+        }
+    }
+    run_beside_the_origin(&mut rig, 60);
+    seeders(&rig).len()
+}
+
+#[test]
+#[should_panic(expected = "known issue: a seeder kept the links of an outage")]
+fn a_seeder_sheds_the_links_of_an_outage_once_an_origin_is_back() {
+    let [usual, after] = [0, 25].map(links_after_an_outage);
+    assert!(usual <= 25, "{usual}");
+    assert!(
+        after <= 50,
+        "known issue: a seeder kept the links of an outage: {after}, and not {usual}"
+    );
 }
 
 #[test]

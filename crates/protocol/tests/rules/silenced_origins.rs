@@ -69,3 +69,30 @@ fn a_firewall_that_comes_on_just_after_a_key_is_noticed_within_the_interval() {
     rig.idle(INTERVAL * 9 / 10);
     assert!(has_dialled(&rig), "known issue: a firewall just after a key is noticed late");
 }
+
+/// See journal/bugs/a-restarted-origin-is-noticed-late.md.
+#[test]
+#[should_panic(expected = "known issue: missed tripwires counted for nothing")]
+fn an_origin_whose_tripwires_stop_is_dialled_again_within_the_interval() {
+    let mut rig = player();
+    rig.say(ORIGIN, Message::Tripwire(Box::new(rig.tripwire(0))));
+    rig.key_round(ORIGIN);
+    rig.dials.clear();
+    rig.idle(INTERVAL * 9 / 10);
+    assert!(has_dialled(&rig), "known issue: missed tripwires counted for nothing");
+}
+
+/// The origin has restarted, and sends its new chain's tripwires only to those who have sealed with it.
+#[test]
+#[should_panic(expected = "known issue: a new link to an origin brought no seal")]
+fn a_new_link_to_an_origin_brings_it_a_seal_at_once() {
+    let mut rig = player();
+    rig.hang_up(ORIGIN);
+    rig.sent.clear();
+    assert!(rig.link(ORIGIN));
+    rig.idle(INTERVAL / 10);
+    assert!(
+        !rig.stamp_seals(ORIGIN).is_empty(),
+        "known issue: a new link to an origin brought no seal"
+    );
+}

@@ -10,7 +10,7 @@ use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
 impl Rig {
     /// One of those that come ahead of the scripted origin's next key.
-    fn tripwire(&self, number: u8) -> TripwireRelease {
+    pub(crate) fn tripwire(&self, number: u8) -> TripwireRelease {
         self.chain.key(self.next_key).tripwire(&self.launch.manifest, &identity(ORIGIN), number)
     }
 

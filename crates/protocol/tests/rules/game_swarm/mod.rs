@@ -1,5 +1,6 @@
 //! A game's swarm outlives its releases.
 
+mod allowances;
 mod dates;
 mod expulsions;
 mod lies;

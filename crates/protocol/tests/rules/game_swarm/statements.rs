@@ -3,12 +3,12 @@
 use patchswarm_protocol::statements::{Act, Heard, Order};
 use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Event, Input, Role};
-use patchswarm_trust::{Manifest, Statement};
+use patchswarm_trust::{ChannelState, Manifest, ReleaseEntry, Statement};
 
 use super::rig::{LIVE, Swarm, object_of, release, ticket};
 use super::trade::links_lost;
 use super::{ANN, BOB, SEEDER};
-use crate::rig::{INTERVAL, Name, ORIGIN, PUBLISHER, identity};
+use crate::rig::{INTERVAL, Name, ORIGIN, PUBLISHER, id, identity};
 
 fn is_confirmed(swarm: &mut Swarm, name: Name, release: &Manifest) -> bool {
     swarm.peers.get_mut(&name).unwrap().orders.clear();
@@ -76,6 +76,33 @@ fn a_newcomer_from_a_stale_cache_hears_of_the_rollback_and_keeps_its_link() {
     swarm.hold(ANN, &good);
     assert!(swarm.run_until(9, |it| it.has_saved(ANN, &good)));
     assert_eq!(links_lost(&swarm, ANN), 0);
+}
+
+/// A live player comes by a stale ledger for a release that has left `live`, and that these channels still serve.
+fn is_turned_away_beside(channels: &[&str]) -> bool {
+    let (old, new) = (release(0..2), release(1..3));
+    let mut swarm = Swarm::new(&old, 2);
+    swarm.start(ANN, Role::Player, &old, |it| it.ticket = Some(ticket(ANN, Role::Player, &[LIVE])));
+    let entry = ReleaseEntry::new("1".into(), 1, id(PUBLISHER), swarm.ledger.signed_ms());
+    swarm.amend(1, |draft| {
+        let serving = |it: &Manifest| ChannelState { live: Some(it.id()), ..Default::default() };
+        draft.set_release(old.id(), entry);
+        draft.set_channel(LIVE, serving(&new));
+        channels.iter().for_each(|name| draft.set_channel(name, serving(&old)));
+    });
+    swarm.hold(ORIGIN, &new);
+    swarm.publish();
+    swarm.link(ANN, ORIGIN);
+    swarm.run(2);
+    swarm.link_between(ANN, ORIGIN).is_none()
+}
+
+#[test]
+#[should_panic(expected = "known issue: a release that stayed on beta shut a live player out")]
+fn a_live_player_with_a_stale_ledger_is_let_in_though_a_beta_still_serves_its_release() {
+    assert!(!is_turned_away_beside(&[]));
+    let is_turned_away = is_turned_away_beside(&["beta.channel"]);
+    assert!(!is_turned_away, "known issue: a release that stayed on beta shut a live player out");
 }
 
 #[test]
