@@ -15,6 +15,9 @@ const ALL: [&str; 7] =
 const WITH_RELEASES: [&str; 6] =
     ["892281a", "1607d67b", "f24b8f31", "fea3be8c", "7b128498", "8d381e4a"];
 
+/// A ledger knows the folder in which its channel was last promoted.
+const FRESH_CHECKOUT: &str = "--same-channel";
+
 pub(crate) fn unpacked(commit: &str) -> Launch {
     let mut launch = with_archive(commit);
     launch.bytes = launch.read("patch");
@@ -213,21 +216,24 @@ fn a_channel_goes_on_to_a_stored_hotfix_and_its_install_refuses_an_older_one() {
         launch.copy("older-channel", "live.channel");
         import(&launch);
         update().expect_failure(3, "older than the one that this install has seen");
-        go_on_to_the_hotfix(unpacked(commit));
+        go_on_to_the_hotfix(unpacked(commit), "");
     }
 }
 
 #[test]
 fn a_channel_with_a_ledger_of_the_first_format_goes_on_to_a_hotfix() {
-    go_on_to_the_hotfix(unpacked("8d381e4a"));
+    go_on_to_the_hotfix(unpacked("8d381e4a"), FRESH_CHECKOUT);
 }
 
 #[test]
 fn a_rollback_reaches_a_stored_install_by_its_own_channel() {
-    for launch in ["f24b8f31", "fea3be8c", "7b128498", "8d381e4a"].map(unpacked) {
+    for (commit, options) in
+        [("f24b8f31", ""), ("fea3be8c", ""), ("7b128498", ""), ("8d381e4a", FRESH_CHECKOUT)]
+    {
+        let launch = unpacked(commit);
         import(&launch);
         let _origin = origin(&launch, "r1", "public/release.manifest", "r1/public");
-        launch.succeed("promote r1/public/release.manifest --channel live.channel --same-channel --publisher-key r1/publisher.key");
+        launch.succeed(&format!("promote r1/public/release.manifest --channel live.channel --publisher-key r1/publisher.key {options}"));
         launch.start("update live.channel --install following").expect_success();
         assert_holds(&launch, "following", "v1");
     }
@@ -240,13 +246,13 @@ fn import(launch: &Launch) {
     assert!(matches!(code, Some(0 | 7)), "{said}");
 }
 
-fn go_on_to_the_hotfix(launch: Launch) {
+fn go_on_to_the_hotfix(launch: Launch, options: &str) {
     let update = || launch.start("update live.channel --install following");
     import(&launch);
     launch.succeed("verify live.channel --install following");
     launch.copy("r2/public/objects", "r3/public/objects");
     let _origin = origin(&launch, "r3", "public/release.manifest", "r3/public");
-    launch.succeed("promote r3/public/release.manifest --channel live.channel --same-channel --publisher-key r1/publisher.key");
+    launch.succeed(&format!("promote r3/public/release.manifest --channel live.channel --publisher-key r1/publisher.key {options}"));
     update().expect_success();
     assert_holds(&launch, "following", "v3");
 }
