@@ -96,6 +96,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 
 ## Mistakes in a release
 
+- [A rollback skips the hotfix in a history that 8d381e4a wrote](a-rollback-skips-a-hotfix-of-the-first-format.md) (S1, open; found as new). If 8d381e4a promoted a beta over a hotfix that was pushed after it, `rollback` passes over that hotfix. Promote the hotfix, and then withdraw the beta.
 - [With no store, `promote` does not compare a release with the one that it replaces](with-no-store-promote-compares-nothing.md) (S1, open; found as new). With no store, a promotion can delete or reset players' files, or replace the game with a tool, if its release was not made from the live one. Give the live channel to `release --base`.
 
 ## Servers
@@ -175,6 +176,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [A game that had been restored from a backup lost a pak while it was called ready](a-restored-game-was-rewritten-while-called-ready.md) | new |
 | S1 | [A granted key names its own origin, and outlives its revocation](a-granted-key-names-its-own-origin.md) | new |
 | S1 | [A handover during an update is forgotten](a-handover-during-an-update-is-forgotten.md) | new |
+| S1 | [A handover ended a rollout](a-handover-ends-a-rollout.md) | new |
 | S1 | [A handover misses a derived key whose release was deleted](a-handover-misses-a-derived-key-whose-release-was-deleted.md) | new |
 | S1 | [A handover of an old copy of a channel rolls all players back](a-handover-of-an-old-copy-asks-no-mirror.md) | new |
 | S1 | [A handover only warns of derived origins' keys](a-handover-only-warns-of-derived-keys.md) | new |
@@ -223,7 +225,9 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [A pre-load's parts outranked the player's later choice](a-fetch-outranks-the-players-later-choice.md) | new |
 | S1 | [A private base that was taken off staging goes to production in clear](a-pruned-staging-site-shows-a-sealed-releases-base.md) | new |
 | S1 | [A promotion changed the game after `playable`](a-promotion-changes-the-game-after-playable.md) | new |
+| S1 | [A promotion that changed nothing superseded a hotfix](a-promotion-that-changes-nothing-supersedes-a-hotfix.md) | new |
 | S1 | [A proxy's 404 was taken for a missing file](a-proxys-404-was-a-missing-file.md) | new |
+| S1 | [A push by another key shipped a token that 8d381e4a had made](another-key-ships-an-old-token.md) | new |
 | S1 | [A push from Windows stops the game from running](a-push-from-windows-stops-the-game-from-running.md) | new |
 | S1 | [A push gives the retired key an origin again](a-push-gives-the-retired-key-an-origin-again.md) | new |
 | S1 | [A push that is run again undoes a hotfix](a-retried-push-undoes-a-hotfix.md) | new |
@@ -234,6 +238,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [A read error made a half updated game ready as the old version](a-read-error-made-a-mixed-game-ready.md) | new |
 | S1 | [A record that could not be read, or had rotted, left the old version's files in the game](an-unread-record-left-a-mixed-game.md) | new |
 | S1 | [A refusal behind a signed link sent players back to the old site](a-refusal-sends-players-back-to-the-old-site.md) | new |
+| S1 | [A release on an ended or disputed channel was compared with nothing](a-push-to-an-ended-channel-resets-settings.md) | new |
 | S1 | [A release that came first and under `--also` too lost the withdrawal in its folder](a-release-listed-twice-lost-its-withdrawal.md) | new |
 | S1 | [A release that only added files, or a later part, changed the game without its launcher's consent](some-changes-were-made-without-the-launchers-consent.md) | new |
 | S1 | [A release that was withdrawn between an update's download and its commit was installed](a-withdrawal-after-the-download-was-missed.md) | new |
@@ -349,6 +354,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [An import forgets an added origin](an-import-forgets-an-added-origin.md) | new |
 | S1 | [An install mixes up two channels of one name](an-install-mixes-up-two-channels-of-one-name.md) | new |
 | S1 | [An install undoes a rollback that it has seen](an-install-undoes-a-rollback-that-it-has-seen.md) | new |
+| S1 | [An old job took a channel back while its live release was withdrawn](an-old-job-takes-a-channel-back-after-a-withdrawal.md) | new |
 | S1 | [An old pak that was copied back was called right](an-old-pak-that-is-copied-back-is-called-right.md) | B72 |
 | S1 | [An old upload undoes a withdrawal](an-old-upload-undoes-a-withdrawal.md) | B59 |
 | S1 | [An older tool that is promoted to the game's channel deletes the game](an-older-tool-on-the-games-channel-deletes-the-game.md) | new |
@@ -475,6 +481,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [`no-cache` kept a player from getting past a cache](no-cache-keeps-a-player-from-getting-past-a-cache.md) | new |
 | S1 | [`playable` and `outdated` forgot the disk during an update](a-launchers-state-stood-still-during-an-update.md) | new |
 | S1 | [`playable` and `setPlaying` did not follow the real moment of the commit](the-play-button-did-not-follow-the-commit.md) | new |
+| S1 | [`promote` deleted a file that a hotfix had brought back](promote-deletes-a-file-that-a-hotfix-brought-back.md) | new |
 | S1 | [`promote` makes a release live with a damaged object](promote-keeps-a-damaged-object.md) | B71 |
 | S1 | [`promote` makes a withdrawn release live on a site that was lost](promote-trusts-its-own-missing-site.md) | new |
 | S1 | [`promote` misses a withdrawal beside another copy of the key](promote-misses-a-withdrawal-beside-another-key.md) | new |
@@ -558,6 +565,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [A dropped release still decides who fits the port](a-dropped-release-still-decides-who-fits-the-port.md) | new |
 | S2 | [A failed fix and a rollback deleted a pre-load](a-failed-fix-and-a-rollback-delete-a-pre-load.md) | new |
 | S2 | [A failed listing of the site gave a new channel another renewal key](a-failed-listing-gives-a-channel-another-renewal-key.md) | new |
+| S2 | [A failed push that was overtaken lost its base and its patterns](a-failed-push-loses-its-base.md) | new |
 | S2 | [A fetch that was cancelled while it checked the game deleted the earlier, finished fetch](an-early-cancel-deletes-a-finished-fetch.md) | new |
 | S2 | [A file named `public` beside the publisher's key stopped `withdraw`](a-file-named-public-stopped-a-withdrawal.md) | new |
 | S2 | [A finished beta fills a restarted server's disk](a-finished-beta-fills-a-restarted-servers-disk.md) | new |
@@ -1183,6 +1191,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [One release's damaged statement stopped the next release](a-damaged-statement-stopped-the-next-release.md) | new |
 | S3 | [One stray name broke a bucket's listing](a-stray-name-broke-a-buckets-listing.md) | new |
 | S3 | [Parts changed the game before the disk was weighed](parts-change-the-game-before-the-disk-is-weighed.md) | new |
+| S3 | [Players of an ended channel were told of a fork](an-ended-channel-is-called-a-fork.md) | new |
 | S3 | [Players who came back after a rollback were not counted](a-way-back-was-counted-apart.md) | new |
 | S3 | [Players whose only source was one slow line missed the random launches' deadline](late-behind-a-thin-source.md) | thin-source |
 | S3 | [Playing mode kept a trickle's speed on TCP](playing-mode-keeps-the-trickles-speed-on-tcp.md) | new |
@@ -1217,6 +1226,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [The example launcher in Rust stranded a half updated game](the-rust-example-strands-a-half-updated-game.md) | new |
 | S3 | [The example launchers said nothing of a file that was set aside](launchers-said-nothing-of-what-was-set-aside.md) | new |
 | S3 | [The fetch of a manifest ignored the limits](a-manifests-fetch-ignored-the-limits.md) | new |
+| S3 | [The first push of the next beta to `live` was refused](a-push-of-the-next-beta-to-live-is-refused.md) | new |
 | S3 | [The fuzz target for text failed on one of its own seeds](the-text-fuzzer-failed-on-a-seed.md) | A8 |
 | S3 | [The fuzz targets did not build](the-fuzz-targets-did-not-build.md) | new |
 | S3 | [The game's own release is called a stranger's](a-revoked-keys-release-is-called-a-strangers.md) | new |

@@ -35,6 +35,8 @@ pub enum Error {
          once the publisher has promoted one"
     )]
     NoRelease(PathBuf),
+    #[error("{0}: the publisher has ended this channel; follow another one")]
+    ChannelEnded(PathBuf),
     #[error(
         "this rests on the key {0}, which has been handed over or revoked; use a channel that the \
          game's present key has signed"
@@ -251,7 +253,7 @@ impl Error {
             Self::Unconfirmed | Self::ChannelExpired | Self::Superseded(_) => Code::Unconfirmed,
             Self::Ledger { .. } | Self::NotAChannel(_) | Self::OtherRelease(_) => Code::Manifest,
             Self::OtherGame(_) | Self::OlderChannel(_) | Self::StoppedKey(_) => Code::Manifest,
-            Self::NoRelease(_) => Code::Unconfirmed,
+            Self::NoRelease(_) | Self::ChannelEnded(_) => Code::Unconfirmed,
             Self::Withdrawn(_) => Code::Withdrawn,
             Self::NoSpace { .. } | Self::DiskFull { .. } => Code::NoSpace,
         }

@@ -199,7 +199,8 @@ impl ChannelCopy {
     pub fn live(&self) -> Result<PatchId, Error> {
         let missing = || refusal(&self.location, LedgerError::NoSuchChannel(self.name.clone()));
         let channel = self.ledger().channel(&self.name).ok_or_else(missing)?;
-        channel.release_for(self.cohort).ok_or_else(|| Error::NoRelease(shown(&self.location)))
+        let none = if channel.has_ended { Error::ChannelEnded } else { Error::NoRelease };
+        channel.release_for(self.cohort).ok_or_else(|| none(shown(&self.location)))
     }
 
     /// The path or URL of the manifest of one of the game's releases.
@@ -325,7 +326,8 @@ impl<'a> Loader<'a> {
         let mut latest = self.channel_from(&bytes, location, found_at)?;
         let mut live = self.live_alone(&latest);
         // A cache's copy may name no release, or one that is gone.
-        if live.as_ref().is_err_and(|it| is_missing(it) || matches!(it, Error::NoRelease(_)))
+        let names_none = |it: &Error| matches!(it, Error::NoRelease(_) | Error::ChannelEnded(_));
+        if live.as_ref().is_err_and(|it| is_missing(it) || names_none(it))
             && let Some(stored) =
                 self.stored_ledger(latest.ledger()).filter(|it| it.follows(latest.ledger()))
         {

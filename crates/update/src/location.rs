@@ -94,6 +94,7 @@ fn load(
         | Failed::OtherGame(_)
         | Failed::OlderChannel(_)
         | Failed::NoRelease(_)
+        | Failed::ChannelEnded(_)
         | Failed::StoppedKey(_)
         | Failed::Statement { .. }),
     ) = &loaded

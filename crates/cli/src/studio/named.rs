@@ -251,7 +251,9 @@ pub(crate) fn push(args: PushArgs) -> Result<(), Failure> {
         key_interval: args.swarm.key_interval,
         max_skew: args.swarm.max_skew,
         deadline: args.swarm.deadline,
-        key_folder: args.common.publisher_key.with_file_name(""),
+        key_folders: [args.common.publisher_key, PUBLISHER_KEY.into()]
+            .map(|it| it.with_file_name(""))
+            .into(),
         destination: Destination {
             channel: args.to,
             earlier: args.earlier,

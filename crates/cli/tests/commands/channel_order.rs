@@ -10,7 +10,7 @@ use crate::harness::Process;
 use crate::named::Game;
 
 /// `ENOSPC`.
-const NO_ROOM: i32 = 28;
+pub(crate) const NO_ROOM: i32 = 28;
 
 /// A game with no origins, whose commands wait for nobody.
 pub(crate) fn on_a_cdn() -> Game {
@@ -34,7 +34,7 @@ fn withdrawn(game: &Game) -> Value {
 
 /// Returns once the push is storing its first object. It stays there for as long as the file `held` exists, and then
 /// gets this error, if that is one.
-fn held_push(game: &Game, version: &str, channel: &str, errno: i32) -> Process {
+pub(crate) fn held_push(game: &Game, version: &str, channel: &str, errno: i32) -> Process {
     let hold = format!(
         r#"int *__errno_location(void);
         char *strstr(const char *, const char *);
@@ -56,7 +56,7 @@ fn held_push(game: &Game, version: &str, channel: &str, errno: i32) -> Process {
     push
 }
 
-fn release_the_push(game: &Game) {
+pub(crate) fn release_the_push(game: &Game) {
     fs::remove_file(game.launch.path("held")).unwrap();
 }
 

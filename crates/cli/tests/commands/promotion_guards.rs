@@ -7,7 +7,7 @@ use crate::channel_order::on_a_cdn;
 use crate::named::Game;
 
 /// Pushes a build that has these further files.
-fn push(game: &Game, (version, channel): (&str, &str), files: &[&str], options: &str) {
+pub(crate) fn push(game: &Game, (version, channel): (&str, &str), files: &[&str], options: &str) {
     let line = game.push_line(version, channel);
     files.iter().for_each(|it| game.launch.write(&format!("v{version}/{it}"), it));
     game.succeed(&format!("{line} {options}"));

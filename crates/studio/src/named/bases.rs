@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use patchswarm_trust::{ChannelState, Draft, Ledger, PatchId};
+use patchswarm_trust::{ChannelState, Draft, Exit, Ledger, PatchId};
 use patchswarm_update::{Mistake, Release};
 
 use super::{NamedStore, channel_name, find_release};
@@ -104,6 +104,15 @@ fn maybe_the_players(draft: &Draft) -> BTreeSet<PatchId> {
         None => draft.channels().filter_map(|(_, it)| it.live).collect(),
     };
     lives.into_iter().filter(|it| !is_distrusted(draft, *it)).collect()
+}
+
+/// The release that most of a channel's players have, and that of its rollout. Players keep theirs while it names none.
+pub(super) fn last_given(state: &ChannelState) -> (Option<PatchId>, Option<PatchId>) {
+    let rolled_out = state.past.iter().next().filter(|it| it.1 == Exit::RolledOut);
+    match state.live {
+        Some(live) => (Some(live), state.next),
+        None => (state.past.returns().next(), rolled_out.map(|it| it.0)),
+    }
 }
 
 /// After a fork or a revocation, a channel's players have what it named before.

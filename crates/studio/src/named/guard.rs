@@ -3,7 +3,7 @@
 use patchswarm_trust::{ChannelState, Draft, Identity, Ledger, PatchId, Salt, UnlockKey};
 use patchswarm_update::{Mistake, Release};
 
-use super::bases::is_distrusted;
+use super::bases::{is_distrusted, last_given};
 use super::{NamedError, NamedStore};
 use crate::Error;
 use crate::placing::older_releases;
@@ -37,18 +37,19 @@ impl Guard<'_> {
         base: Option<PatchId>,
     ) -> Result<(), Error> {
         let patch = self.release.manifest().id();
-        if state.next.or(state.live) == base || state.names(patch) || state.may_return_to(patch) {
+        let (live, next) = last_given(state);
+        if next.or(live) == base || state.names(patch) || state.may_return_to(patch) {
             return Ok(());
         }
         let mut mistakes = Vec::new();
         // Players are to lose what a withdrawn release brought, and so are owed what a rollback would give them.
-        let is_good =
-            |it: &PatchId| !draft.is_withdrawn_for_good(*it) && !is_distrusted(draft, *it);
-        let live = state
-            .live
-            .and_then(|live| [live].into_iter().chain(older_releases(draft, state)).find(is_good));
-        for replaced in
-            live.into_iter().chain(state.next.filter(is_good)).filter(|it| Some(*it) != base)
+        let is_good = |it: &PatchId| {
+            draft.release(*it).is_some()
+                && !draft.is_withdrawn_for_good(*it)
+                && !is_distrusted(draft, *it)
+        };
+        let live = live.into_iter().chain(older_releases(draft, state)).find(is_good);
+        for replaced in live.into_iter().chain(next.filter(is_good)).filter(|it| Some(*it) != base)
         {
             match self.store.release(self.ledger, replaced, self.signer) {
                 // Promoting another release is how the studio gets past one that the store has lost.

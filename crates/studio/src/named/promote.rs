@@ -104,6 +104,8 @@ pub(crate) struct Promoting<'a> {
     pub(crate) signer: &'a Identity,
     /// `None` for `promote`.
     pub(crate) push: Option<Pushing>,
+    /// Whether the command hands the game over, for which it must name a release.
+    pub(crate) is_handover: bool,
 }
 
 /// What only a push brings to its promotion.
@@ -141,7 +143,8 @@ pub fn promote(
         (release, _) => release,
     };
     store.ensure_objects(release.manifest(), version, |_| true)?;
-    let promoting = Promoting { release, destination, losses, signer, push: None };
+    let is_handover = previous.is_some();
+    let promoting = Promoting { release, destination, losses, signer, push: None, is_handover };
     let commit = |draft: &mut Draft| previous.map_or(Ok(()), |it| hand_over(draft, it, signer));
     promoting.run(store, &mut Origins::default(), &commit)
 }
@@ -181,7 +184,7 @@ impl Promoting<'_> {
             let mut changed = change_with(origins, store, &request, |draft, heard| {
                 commit.map_or(Ok(()), |commit| commit(draft))?;
                 let before = draft.channel(&file).cloned().unwrap_or_default();
-                let turn = first_turn.unwrap_or_else(|| self.turn(draft));
+                let turn = first_turn.unwrap_or_else(|| self.turn(draft, &file));
                 let step = self.step(draft, heard, (&file, turn), (&placing, &guard))?;
                 ways_back::offer(&reader, &ledger, draft, (&file, &before));
                 room::make(draft, release.manifest().id());
@@ -202,10 +205,9 @@ impl Promoting<'_> {
         }
     }
 
-    /// A push has its release's turn in every run.
-    fn turn(&self, draft: &Draft) -> u64 {
-        let pushed = self.push.and(draft.release(self.release.manifest().id()));
-        pushed.map_or(draft.turn(), |it| it.turn)
+    fn turn(&self, draft: &Draft, file: &str) -> u64 {
+        let patch = self.release.manifest().id();
+        self.push.map_or(draft.turn(), |_| turns::turn_of_push(draft, file, patch))
     }
 
     fn step(
@@ -229,7 +231,11 @@ impl Promoting<'_> {
             turns::is_overtaken(draft, file, turn) || self.is_outnumbered(draft, file);
         // A push never lowers a share, nor ends the rollout that has begun beside its release.
         let is_done = state.share_of(patch).is_some_and(|it| it >= percent);
-        if is_done && (self.push.is_some() || is_overtaken) {
+        // Nor does a handover that names the live release.
+        let spares_a_rollout = self.is_handover && state.next.is_some() && percent == 100;
+        if is_done && (self.push.is_some() || is_overtaken)
+            || spares_a_rollout && state.live == Some(patch)
+        {
             roster::apply_to(draft, manifest);
             return Ok(Step::Placed);
         } else if is_overtaken {
@@ -243,8 +249,8 @@ impl Promoting<'_> {
                 100 => placing::put(draft, file, patch, placing, unix_ms()),
                 _ => placing::roll_out(draft, file, (patch, percent), placing, unix_ms()),
             }?;
-            // Ending a rollout is no reason for a hotfix that is on its way to yield.
-            if state.live != Some(patch) {
+            // Ending a rollout, or changing nothing, is no reason for a hotfix that is on its way to yield.
+            if state.share_of(patch) != Some(percent) {
                 placing::edit(draft, file, |it| it.turn = turn);
             }
             return Ok(Step::Placed);

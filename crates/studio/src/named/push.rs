@@ -4,7 +4,7 @@
 //! folder that has the entry's id for its name, and it commits only if the entry is still there.
 
 use std::collections::HashMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,8 +47,8 @@ pub struct Push {
     pub max_skew: Option<Duration>,
     /// See [`Terms::deadline`].
     pub deadline: Option<Deadline>,
-    /// The folder of the key that signs. No file of the build may hold one of the service's tokens that lie there.
-    pub key_folder: PathBuf,
+    /// Where keys may be. No file of the build may hold one of the service's tokens that lie there.
+    pub key_folders: Vec<PathBuf>,
     /// The channel.
     pub destination: Destination,
 }
@@ -83,7 +83,7 @@ pub fn push(
     signer: &Identity,
     watcher: Watcher,
 ) -> Result<Pushed, Error> {
-    let tokens = tokens_in(&push.key_folder)?;
+    let tokens = tokens_in(&push.key_folders)?;
     let recipe =
         Recipe { block_len: push.block_len, tokens, ..push.recipe.recipe(&store.settings.product) };
     let (version, file) = (&recipe.version.clone(), channel_file(&push.destination.channel)?);
@@ -168,7 +168,14 @@ impl Job<'_> {
         let drop = [&recipe.drop[..], &recipe.exclude, &store.settings.exclude].concat();
         let losses = &Losses { drop, force: recipe.force };
         let push = Some(Pushing { base, number: recipe.number });
-        let promoting = Promoting { release, destination, losses, signer: self.signer, push };
+        let promoting = Promoting {
+            release,
+            destination,
+            losses,
+            signer: self.signer,
+            push,
+            is_handover: false,
+        };
         promoting.run(store, &mut self.origins, commit)
     }
 
@@ -300,15 +307,15 @@ impl Job<'_> {
         Ok(Pushed { summary: summary(store, &release, &recipe), promoted })
     }
 
-    /// Lets `prune` have what a failed run has uploaded. The push keeps its turn for a second run, unless it
-    /// was refused, and so cannot succeed as it is. If this fails too, the entry is as that of a killed run.
+    /// Lets `prune` have what a failed run has uploaded. The push keeps its turn and base for a second run, unless
+    /// it was refused, and so cannot succeed as it is. If this fails too, the entry is as that of a killed run.
     fn abandon(&mut self, store: &mut NamedStore, entered: &Entered, cause: &Error) {
         if cause.code() != Code::Network {
             let request = Request::new(self.signer, Delivery::Skip);
             let is_refused = matches!(cause.code(), Code::Usage | Code::Conflict);
             let edit = |draft: &mut Draft, _: &_| {
                 if let Some(entry) = entered.close(draft).filter(|_| !is_refused) {
-                    draft.set_push(entered.id, OpenPush { run: None, base: None, ..entry });
+                    draft.set_push(entered.id, OpenPush { run: None, ..entry });
                 }
                 Ok(())
             };
@@ -342,7 +349,10 @@ impl Job<'_> {
         recipe: &mut Recipe,
     ) -> Result<(), Error> {
         let base = recipe.base.as_ref().map(|it| it.release.manifest().id());
-        let own = ledger.channel(&self.file).and_then(|it| it.live).filter(|it| Some(*it) != base);
+        // A disputed channel's last release is its usual base. An ended one's is not, and `prune` may have dropped it.
+        let state = ledger.channel(&self.file).filter(|it| !it.is_disputed());
+        let own = state.and_then(|it| bases::last_given(it).0).filter(|it| Some(*it) != base);
+        let own = own.filter(|it| base.is_none() || ledger.release(*it).is_some());
         let known = Draft::after(ledger, ledger.change());
         let other = bases::players_release(&known, &self.file);
         let number = |patch| ledger.release(patch).map(|it| it.number);
@@ -392,9 +402,11 @@ impl Job<'_> {
 }
 
 /// A job that pushes may be kept from the tokens on purpose.
-fn tokens_in(folder: &Path) -> Result<Vec<String>, Error> {
+fn tokens_in(folders: &[PathBuf]) -> Result<Vec<String>, Error> {
     let mut tokens = Vec::new();
-    for path in ServiceSettings::TOKEN_FILES.map(|it| folder.join(it)) {
+    for path in
+        folders.iter().flat_map(|folder| ServiceSettings::TOKEN_FILES.map(|it| folder.join(it)))
+    {
         let read = unless_forbidden(files::if_present(std::fs::read(&path)).to("read", &path))?;
         tokens.extend(read.map(|it| files::text(&it).trim().to_owned()));
     }

@@ -43,8 +43,10 @@ pub(super) fn enter(
     // A forged turn must not outrank later commands.
     let turn = earlier.map_or(draft.turn(), |(_, it)| it.turn.min(draft.turn()));
     let is_overtaken = is_overtaken(draft, bases.file, turn);
-    let base = match earlier.filter(|_| is_overtaken && *choice == BaseChoice::Usual) {
-        Some((_, first)) => first.base.filter(|it| draft.release(*it).is_some()),
+    // `prune` may have dropped the base of a run that failed.
+    let first = earlier.filter(|(_, it)| it.base.is_none_or(|it| draft.release(it).is_some()));
+    let base = match first.filter(|_| is_overtaken && *choice == BaseChoice::Usual) {
+        Some((_, first)) => first.base,
         None => bases.choose(draft, choice)?,
     };
     let live = draft.channel(bases.file).and_then(|it| it.live);
@@ -92,6 +94,19 @@ impl Entered {
     }
 }
 
+/// The turn of a push whose release is in the ledger. It is the release's, unless the push that made that went to
+/// another channel, and this one has only had releases from before it: the command is then a new one.
+pub(super) fn turn_of_push(draft: &Draft, file: &str, pushed: PatchId) -> u64 {
+    let Some(turn) = draft.release(pushed).map(|it| it.turn) else { return draft.turn() };
+    let went_elsewhere =
+        draft.channels().any(|(name, it)| name != file && it.turn == turn && it.names(pushed));
+    let is_behind = draft.channel(file).is_some_and(|state| {
+        let mut had = state.served().chain(state.former()).filter_map(|it| draft.release(it));
+        !state.has_ended && had.all(|it| it.turn < turn)
+    });
+    if went_elsewhere && is_behind { draft.turn() } else { turn }
+}
+
 /// An old job that is run again must not undo what has happened to the channel since its release was `pushed`.
 pub(super) fn ensure_no_step_back(
     draft: &Draft,
@@ -102,9 +117,8 @@ pub(super) fn ensure_no_step_back(
         return Ok(());
     };
     let is_done = state.share_of(pushed).is_some_and(|it| it >= percent);
-    let stands = state.live.is_some_and(|it| draft.withdrawal(it).is_none());
-    let was_left = stands && state.has_left(pushed) && !state.names(pushed);
-    match !is_done && (was_left || is_overtaken(draft, file, entry.turn)) {
+    let was_left = state.live.is_some() && state.has_left(pushed) && !state.names(pushed);
+    match !is_done && (was_left || is_overtaken(draft, file, turn_of_push(draft, file, pushed))) {
         true => Err(has_gone_on(draft, file, entry.version)),
         false => Ok(()),
     }

@@ -71,6 +71,7 @@ pub(super) fn promote(
         losses: &options.losses,
         signer: key,
         push: None,
+        is_handover: previous.is_some(),
     };
     let promoted = promoting.run(&mut store, &mut Origins::default(), &enter)?;
 

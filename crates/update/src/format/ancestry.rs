@@ -57,6 +57,18 @@ impl Index {
         }
         all
     }
+
+    /// The latest build from which this release descends, among those that the `other` lists whole.
+    pub(crate) fn last_build_shared_with<'a>(&self, other: &'a Self) -> Option<&'a Build> {
+        let Ancestry { line, replaced } = self.descent();
+        let all = [replaced, line].concat();
+        let place = |build| {
+            let contents = Prints::of(build).contents;
+            all.iter().rposition(|it| *it == contents)
+        };
+        let shared = other.builds().filter_map(|it| Some((place(it)?, it)));
+        shared.max_by_key(|it| it.0).map(|it| it.1)
+    }
 }
 
 fn join(list: &mut Vec<Digest>, more: &[Digest]) {

@@ -18,7 +18,7 @@ use crate::{Error, Mistake, Release};
 
 impl Release {
     /// The mistakes of giving this release to the players of the `old` one. The patterns in `drop` name the files
-    /// that they are meant to lose, besides those that this release or its bases have dropped.
+    /// that they are meant to lose, besides those that this release or its bases have dropped since the two parted.
     pub fn mistakes_in_replacing(
         &self,
         old: &Self,
@@ -96,11 +96,14 @@ fn mistakes_in_files(new: &Index, old: &Index, named: &Patterns) -> Vec<Mistake>
     let staying =
         HashMap::<_, &Entry>::from_iter(new.build.leaves().map(|it| (folded(&it.path), it)));
     let kept = HashSet::<_>::from_iter(new.kept.iter().map(|it| folded(it)));
+    // A drop from before the two lines parted is no leave to delete what the old one has brought back since.
+    let shared = new.last_build_shared_with(old);
+    let was_dropped = |path| new.once_had(path) && shared.is_some_and(|it| it.has_leaf(path));
     let (mut lost, mut unkept, mut stopped) = (Vec::new(), Vec::new(), Vec::new());
     for was in old.build.leaves() {
         let path = folded(&was.path);
         match staying.get(&path) {
-            None if named.cover(&was.path) || new.once_had(&was.path) => {}
+            None if named.cover(&was.path) || was_dropped(&was.path) => {}
             None => lost.push((was.path.clone(), was.size())),
             Some(now) => {
                 let is_reset = old.kept.contains(&was.path) && !kept.contains(&path);
