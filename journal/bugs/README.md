@@ -288,6 +288,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [A seeder that had missed a move could not tell the origin of a withdrawal](a-withdrawal-came-without-the-origins-address.md) | new |
 | S1 | [A seeder that was killed in a repair later overwrote whatever was put at its path](a-killed-seeder-overwrote-a-newer-build.md) | F10, K2 |
 | S1 | [A seeder without the live release is healthy](a-seeder-without-the-live-release-is-healthy.md) | new |
+| S1 | [A seeder's old totals wiped the launch's figures](a-seeders-old-totals-wiped-the-launchs-figures.md) | new |
 | S1 | [A server that restarted while the CDN was down forgot its bans](a-restarted-server-forgot-its-bans.md) | new |
 | S1 | [A server that was cut off from the records gave a revoked seeder tickets](a-cut-off-server-gave-a-revoked-seeder-tickets.md) | new |
 | S1 | [A server with `--also` served a withdrawn release again, and forgot its culprits](also-forgot-withdrawals-and-culprits.md) | O2 |
@@ -300,6 +301,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [A slow push undoes a hotfix from a runner whose clock is behind](a-slow-push-undoes-a-hotfix-from-a-clock-that-is-behind.md) | new |
 | S1 | [A small dropped script that a backup puts back stays](a-small-dropped-script-that-is-put-back-stays.md) | new |
 | S1 | [A source at `--listen [::]:PORT` was no longer reached over IPv4](a-source-at-every-ipv6-address-lost-ipv4.md) | new |
+| S1 | [A staging server's bans reached production](a-staging-servers-bans-reached-production.md) | new |
 | S1 | [A staging site that is no longer followed goes live](a-staging-site-that-is-no-longer-followed-goes-live.md) | new |
 | S1 | [A stale channel installs a release that was rolled back](a-stale-channel-installs-a-release-that-was-rolled-back.md) | B68 |
 | S1 | [A stale channel of format 1 undoes a rollback](a-format-1-channel-undoes-a-rollback.md) | new |
@@ -706,6 +708,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [A stuck beta keeps a hotfix off an empty disk](a-stuck-beta-keeps-a-hotfix-off-an-empty-disk.md) | new |
 | S2 | [A suspect with no hops left could be sent again without end](a-suspect-with-no-hops-was-free.md) | J8 |
 | S2 | [A suspension was forgotten if the disk was full from the first start](a-suspension-is-forgotten-if-the-disk-was-full.md) | B106 |
+| S2 | [A swap that root left locked the store's owner out](a-swap-that-root-left-locked-the-studio-out.md) | new |
 | S2 | [A volume that is unmounted is taken for a wrong copy](a-volume-that-is-unmounted-is-taken-for-a-wrong-copy.md) | new |
 | S2 | [A way back that failed kept players on the withdrawn release](a-way-back-that-failed-stranded-its-players.md) | new |
 | S2 | [A wiped store forgets the state folder's withdrawals](a-wiped-store-forgets-the-state-folders-withdrawals.md) | new |
@@ -817,6 +820,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [One silent connection held a push for ten minutes](a-silent-connection-held-a-push.md) | new |
 | S2 | [One ticket that called again and again filled a source's queue of mixes without limit](calling-again-queues-mixes.md) | L3 |
 | S2 | [One unreadable file in a state folder stopped every start](a-bad-sector-in-a-state-folder-stopped-every-start.md) | new |
+| S2 | [One wrong order number ended `ban` and `unban` for good](one-wrong-order-number-ended-all-bans.md) | new |
 | S2 | [Only a run for the same release found out that an update had changed nothing](only-the-same-release-took-a-record-back.md) | new |
 | S2 | [Players dropped every block of an unsure origin](players-dropped-an-unsure-sources-blocks.md) | new |
 | S2 | [Players on a site whose border dropped only QUIC never tried a seeder by TCP](a-site-that-drops-quic-never-tried-a-seeder.md) | new |
@@ -1074,6 +1078,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A ticket request that stalled once ended the update](a-stalled-ticket-request-ended-the-update.md) | new |
 | S3 | [A token with a numeric `sub` was called no JWT](a-numeric-sub-was-called-no-jwt.md) | new |
 | S3 | [A variable kept its carriage return](a-variable-kept-its-carriage-return.md) | new |
+| S3 | [A wave of bans was refused in part](a-wave-of-bans-was-refused.md) | new |
 | S3 | [A web page could read the dashboard, and idle callers held up `/health`](the-dashboard-answered-any-name.md) | O16 |
 | S3 | [A whole build is refused because of an old `--from`](an-old-from-is-taken-for-a-folder-of-changed-files.md) | new |
 | S3 | [A withdrawal left a rotten output under the name of a download](a-withdrawal-left-a-rotten-output-renamed.md) | new |

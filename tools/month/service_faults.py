@@ -200,6 +200,22 @@ def a_hung_write() -> None:
     until(lambda: [game.ticket("ann"), game.ticket("bob")] == ["given", "banned"], "answers beside a write that hangs", pause_s=1)
 
 
+def another_games_state() -> None:
+    """A machine goes from a staging game to the real one, and keeps its state folder."""
+    game = Small()
+    game.push("1")
+    server = game.serve()
+    run("ban ann")
+    server.stop()
+    for folder in ["www", "records", "keys"]:
+        shutil.rmtree(folder)
+    Path("patchswarm.toml").unlink()
+    game.pin = json.loads(run(game.init))["game"]
+    game.push("1")
+    game.serve()
+    check(game.ticket("ann") == "given", "the other game's ban holds")
+
+
 def a_former_keys_ledger() -> None:
     """The service goes by the origin's ledger, and not by whatever lies in the store."""
     game = Small()
@@ -310,6 +326,6 @@ def a_withdrawn_beta() -> None:
     first.expect("started", patch=game.push("3"))
 
 
-OF_RECORDS = [stored_records, failing_records, public_records, a_hung_write]
+OF_RECORDS = [stored_records, failing_records, public_records, a_hung_write, another_games_state]
 OF_BANS = [bans_without_the_cdn, a_cut_off_origin, a_forger_and_a_failing_disk, a_former_keys_ledger]
 SCENES = {it.__name__: it for it in [*OF_RECORDS, *OF_BANS, a_wrong_clock, over_ipv6, figures, a_stuck_folder, a_withdrawn_beta]}

@@ -97,7 +97,8 @@ class Small:
         services = " ".join(f"http://127.0.0.1:{it}" for it in ports[:servers])
         login = f"--login-keys login/keys.json --login-issuer {ISSUER} --login-audience skyforge"
         line = f"init --store www --product sky --url {self.cdn.url} --origin {origins} --service {services} --records records {login}"
-        self.pin = json.loads(run(f"{line} {options} --json"))["game"]
+        self.init = f"{line} {options} --json"
+        self.pin = json.loads(run(self.init))["game"]
         Path("mount-point").mkdir()
         for number in range(servers):
             self.link(number, "records")

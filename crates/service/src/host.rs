@@ -167,6 +167,8 @@ impl Config {
             .read()
             .inspect_err(|error| tracing::warn!(%error, "players may be counted twice"));
         let roll = Roll::from_bytes(&roll.ok().flatten().unwrap_or_default());
+        // A machine may go from one game to another with the same state folder.
+        let rules_copy = folder.join(format!("{}-{:.16}", ServiceSettings::RULES, settings.game));
         Ok(Service {
             settings: settings.clone(),
             own: own.clone(),
@@ -176,7 +178,7 @@ impl Config {
             bars: Bars::recall(folder, controls),
             roll_note,
             convictions: self.convictions.clone(),
-            records: Records::new(&records, &settings.s3, folder.join(ServiceSettings::RULES))?,
+            records: Records::new(&records, &settings.s3, rules_copy)?,
             login: settings.login.clone().map(|it| Login::new(it, settings.folder())),
             monitor: self.monitor.clone(),
             controls: controls.clone(),

@@ -122,9 +122,12 @@ impl Tally {
     }
 
     /// Takes a seeder's word of all that one `run` of it has sent. Hearing that twice changes nothing.
+    ///
+    /// A seeder tells of every release of its run again and again, so its word pushes no other release out.
     pub(crate) fn note_total(&mut self, patch: PatchId, run: u64, bytes: u64, now_ms: u64) {
         let known = self.0.get(&patch).and_then(|it| it.seeders.get(&run));
-        if bytes > known.copied().unwrap_or(0) {
+        let has_room = self.0.len() < RELEASES_MAX || self.0.contains_key(&patch);
+        if has_room && bytes > known.copied().unwrap_or(0) {
             self.release(patch, now_ms).note_total(run, bytes);
         }
     }
@@ -235,6 +238,18 @@ mod tests {
             is_counted: finished,
             mirror_bytes: u64::from(finished) * 7,
         }
+    }
+
+    #[test]
+    fn a_seeders_old_totals_do_not_push_the_live_release_out() {
+        let (mut tally, mut roll) = (Tally::default(), Roll::default());
+        tally.count(&mut roll, player(1), &wait(None, 5, true), 1);
+        for (old, now_ms) in (2..40).zip(2..) {
+            tally.note_total(PatchId([old; 32]), 1, 100, now_ms);
+        }
+        tally.note_total(PATCH, 1, 100, 50);
+        let outcome = &tally.outcomes()[&PATCH];
+        assert_eq!((outcome.all.finished, outcome.bill.seeder_bytes), (1, 100));
     }
 
     #[test]

@@ -75,9 +75,9 @@ impl Api {
     /// The caller's number for an order, or else the next. It is taken in a step of its own, so work that outlasts its
     /// refusal has a number from before that.
     async fn number(&self, given: Option<Order>) -> Result<Order, Refusal> {
-        self.service.rules()?;
+        let rules = self.service.rules()?;
         match given {
-            Some(order) if (Order(1)..=Order::MAX).contains(&order) => Ok(order),
+            Some(order) if rules.may_have_given(order, self.service.now_ms()) => Ok(order),
             Some(_) => Err(Refusal::bad_request("`order` is a number from POST /v1/orders")),
             None => {
                 self.in_the_records(|it| {

@@ -17,7 +17,7 @@ mod rules;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use patchswarm_store::{Address, Polled, S3Settings, ServiceSettings, Store, Version};
@@ -41,6 +41,9 @@ const OTHERS_FIRST: Duration = Duration::from_secs(10);
 /// One of all who race for a file wins each round.
 const SWAPS_MAX: u32 = 32;
 
+/// A change of the rules waits so long for this server's others, and then races with them, since one may hang.
+const QUEUE_WAIT_MAX: Duration = Duration::from_secs(3);
+
 /// Under what a store will read back: about 300,000 bans.
 const RECORD_LEN_MAX: usize = 60 << 20;
 
@@ -52,6 +55,32 @@ pub(crate) struct Records {
     is_marked: AtomicBool,
     /// The files whose last write here has failed. They may show it, and yet lose it in a power cut.
     unsynced: Mutex<BTreeSet<String>>,
+    queue: Queue,
+}
+
+/// Has one server's changes of the rules take turns, since all but one of a race are in vain.
+#[derive(Default)]
+struct Queue {
+    is_taken: Mutex<bool>,
+    freed: Condvar,
+}
+
+/// Frees the [`Queue`] when dropped.
+struct Place<'a>(&'a Queue);
+
+impl Queue {
+    fn wait(&self) -> Place<'_> {
+        let waited = self.freed.wait_timeout_while(lock(&self.is_taken), QUEUE_WAIT_MAX, |it| *it);
+        *waited.unwrap_or_else(PoisonError::into_inner).0 = true;
+        Place(self)
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        *lock(&self.0.is_taken) = false;
+        self.0.freed.notify_one();
+    }
 }
 
 #[derive(Default)]
@@ -84,7 +113,14 @@ impl Records {
     /// Fails for a bucket's settings, but waits for a folder.
     pub(crate) fn new(address: &Address, s3: &S3Settings, copy: PathBuf) -> Result<Self, Error> {
         let (store, (held, is_marked, unsynced)) = (Store::at(address, s3)?, Default::default());
-        Ok(Self { store, copy: Note::new(copy), held, is_marked, unsynced })
+        Ok(Self {
+            store,
+            copy: Note::new(copy),
+            held,
+            is_marked,
+            unsynced,
+            queue: Queue::default(),
+        })
     }
 
     /// All that is known, which may be out of date.
@@ -152,7 +188,7 @@ impl Records {
         mut change: impl FnMut(&mut Rules) -> T,
     ) -> Result<T, Error> {
         self.recall()?;
-        let asked_at = Instant::now();
+        let (_place, asked_at) = (self.queue.wait(), Instant::now());
         let (rules, version, outcome) = self.change(RULES, |stored| {
             let mut rules = match (stored, self.rules()) {
                 (Some(bytes), held) => {

@@ -17,6 +17,9 @@ pub(crate) struct AccountId(#[serde(with = "hex")] pub(crate) Vec<u8>);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Order(pub(crate) u64);
 
+/// Another server's numbers may be ahead of ours by its clock's error, which is less than these ten years.
+const AHEAD_MS_MAX: u64 = 3650 * 24 * 3_600_000;
+
 /// A proof's culprit, and the date by which an amnesty finds it. A key that forges after its proof has lapsed gets
 /// one with a later date.
 pub(crate) type ProofId = (PeerId, Option<Date>);
@@ -83,11 +86,6 @@ impl AccountId {
     }
 }
 
-impl Order {
-    /// JSON's readers keep every number up to this one exactly.
-    pub(crate) const MAX: Self = Self(1 << 53);
-}
-
 impl Conviction {
     /// The blocks of a release from before ledgers have no date, so the time of the ban stands in.
     fn date(&self) -> Option<Date> {
@@ -137,6 +135,12 @@ impl Rules {
     pub(crate) fn next_order(&mut self, now_ms: u64) -> Order {
         self.serial = Order(self.serial.0.saturating_add(1).max(now_ms));
         self.serial
+    }
+
+    /// Whether some server may have given this number out. Later numbers follow any that is used, so a wild one would
+    /// use up all that JSON's readers keep exactly.
+    pub(crate) fn may_have_given(&self, order: Order, now_ms: u64) -> bool {
+        (1..=self.serial.0.max(now_ms).saturating_add(AHEAD_MS_MAX)).contains(&order.0)
     }
 
     /// To be called for each try at an order. The rules then differ from any that a failed write has left unsynced.

@@ -157,3 +157,35 @@ fn damaged_rules_and_a_later_programs_are_neither_used_nor_replaced() {
         assert_eq!(fs::read_to_string(&path).unwrap(), text);
     }
 }
+
+#[test]
+fn a_change_waits_for_this_servers_last_one_and_does_not_race_it() {
+    let share = Share::begun();
+    let (records, (has_begun, began)) = (share.server("a"), std::sync::mpsc::channel());
+    std::thread::scope(|scope| {
+        let mut calls = 0;
+        let slow = records.change_rules(|rules| {
+            calls += 1;
+            if calls == 1 {
+                let (records, has_begun) = (&records, has_begun.clone());
+                let since = Instant::now();
+                scope.spawn(move || {
+                    records.change_rules(|it| (it.next_order(0), has_begun.send(())))
+                });
+                let is_raced = began.recv_timeout(QUEUE_WAIT_MAX / 6).is_ok();
+                assert!(!is_raced || since.elapsed() >= QUEUE_WAIT_MAX);
+            }
+            rules.next_order(0)
+        });
+        slow.unwrap();
+    });
+}
+
+#[test]
+fn a_number_far_past_any_that_was_given_out_is_no_order() {
+    let (share, now_ms) = (Share::begun(), 1_800_000_000_000);
+    let rules = share.server("a").rules().unwrap();
+    let is_taken = [0, now_ms, now_ms + 400 * 86_400_000, (1 << 53) - 1]
+        .map(|it| rules.may_have_given(Order(it), now_ms));
+    assert_eq!(is_taken, [false, true, true, false]);
+}

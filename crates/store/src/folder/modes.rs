@@ -14,10 +14,16 @@ pub(super) fn let_all_enter(folder: &Path) {
     }
 }
 
-/// Lets whoever may write the folder's parent write the folder too, whatever the umask.
+/// Lets whoever may write the folder's parent write the folder too, whoever has made it.
 #[cfg(unix)]
 pub(super) fn copy_from_parent(folder: &Path) {
+    use std::os::unix::fs::{MetadataExt, lchown};
+
     if let Some(Ok(parent)) = folder.parent().map(Path::metadata) {
+        // Only root can change the owner.
+        lchown(folder, Some(parent.uid()), Some(parent.gid()))
+            .or_else(|_| lchown(folder, None, Some(parent.gid())))
+            .ok();
         std::fs::set_permissions(folder, parent.permissions()).ok();
     }
 }

@@ -55,9 +55,19 @@ pub(super) fn swap(
     is_as_expected: impl Fn() -> Result<bool, Error>,
 ) -> Result<bool, Error> {
     let (deadline, mut patience) = (Instant::now() + SWAP_MAX, PATIENCE_FIRST);
+    let mut denials = 0..REFUSALS_MAX;
     loop {
         let draft = Draft::beside(path);
-        let has_turn = draft.write(bytes).and_then(|()| draft.take_turn(patience, deadline));
+        let written = draft.write(bytes);
+        // Another user may have made the folder of drafts, and not yet opened it to us. If that writer was killed
+        // there, the folder is empty, and dropping our draft deletes it.
+        if written.as_ref().is_err_and(|it| it.kind() == ErrorKind::PermissionDenied)
+            && denials.next().is_some()
+        {
+            std::thread::sleep(POLL);
+            continue;
+        }
+        let has_turn = written.and_then(|()| draft.take_turn(patience, deadline));
         if unless_revoked(has_turn, path)? {
             if !is_as_expected()? {
                 return Ok(false);
@@ -204,6 +214,22 @@ mod tests {
             is_over.store(true, Ordering::Relaxed);
             swapped.unwrap();
         });
+    }
+
+    #[test]
+    #[cfg(unix)]
+    fn the_stores_owner_owns_whatever_folders_root_leaves() {
+        use std::os::unix::fs::MetadataExt;
+
+        let folder = tempfile::tempdir().unwrap();
+        // Anybody else can make only folders of its own.
+        std::os::unix::fs::chown(&folder, Some(54321), Some(54321)).ok();
+        let draft = Draft::beside(&folder.path().join("ledger"));
+        draft.write(b"killed").unwrap();
+        let owner = |path: &Path| path.metadata().map(|it| (it.uid(), it.gid())).unwrap();
+        for left in [draft.swaps.clone(), draft.home(), draft.home().join(&draft.id)] {
+            assert_eq!(owner(&left), owner(folder.path()));
+        }
     }
 
     #[test]
