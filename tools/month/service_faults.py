@@ -317,8 +317,9 @@ def a_withdrawn_beta() -> None:
     beta = game.push("2", "beta")
     first, second = [game.serve(it) for it in range(2)]
     first.expect("started", patch=beta)
+    peer = second.expect("started", patch=beta)["peer"]
     run("withdraw 2 --reason bad")
-    line = f"revoke {second.expect('started')['peer']}"
+    line = f"revoke {peer}"
     run(line, 7)
     second.stop()
     game.start(1)
