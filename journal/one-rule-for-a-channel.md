@@ -42,6 +42,8 @@ Letting an origin that serves the live release confirm its ways back would have 
 | Derived from the name and the path | Clones have both in common. |
 | **Drawn, and noted with its place in the state folder** | `status` writes nothing, so it cannot know the lot of a new copy. It says "not up to date" during a rollout until an update has drawn one. |
 
+At first a copy drew at once. But a move to another disk, or a container's new name, looks the same, and [such games changed sides](bugs/a-moved-game-was-taken-out-of-its-rollout.md). Keeping the lot only for those that have the rollout's release would let a container draw until it is in. So it is kept on both sides of a rollout that the install has met.
+
 ## A wrong guess
 
 The first test of a way back that no origin serves passed by the way back. An origin that lacks a release gives no answer, and the direct URL then confirms it. So the fault needs a game with no direct URL, or one that is down.

@@ -127,6 +127,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 - [An edit that keeps its file's time is moved aside unasked, where another edit stops `get`](an-edit-that-keeps-its-time-is-moved-aside.md) (S3, no fix is possible; found as new). An edit to a saved patch that puts the file's modification time back cannot be told from rot, so `get` or a seeder moves it to the `.set-aside` folder and repairs the file unasked. Nothing is lost.
 - [An update gave no `progress` between two downloads](no-progress-between-an-updates-downloads.md) (S3, open; found as new). An update reports no `progress` event before its first download, and so none at all if it has nothing to fetch. It repeats `phase` about once a second instead. Figures such as the number of expelled peers are known only once it has joined the swarm.
 - [An update is silent between two releases](an-update-is-silent-between-two-releases.md) (S3, partly mended; found as new). The command may print no `progress` for several seconds while it changes releases. A launcher should not take that for a hang.
+- [Copies of an install that 8d381e4a made share one lot](copies-of-an-earlier-install-share-one-lot.md) (S3, open; found as new). Copies of an install that 8d381e4a made all fall on one side of a rollout, unless each is given its own `--cohort`.
 - [Four small faults of changeovers were seen in histories, and not traced](some-faults-of-changeovers-were-seen-once.md) (S3, open; found as new). Rarely, a launcher keeps a withdrawn release beyond its cap, a release that becomes live again gets a new upload budget, or a failing disk ends `--keep-current` with code 13.
 - [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) (S3, partly mended; found as new). `cancel` keeps a download that was copied or has lost its state folder, and says so. Unfinished blocks are random mixes that no hash vouches for, so without its record such a download cannot be told from a file of the player's.
 - [`get` refuses a saved output under an expired channel](get-refuses-a-saved-output-under-an-expired-channel.md) (S3, open; found as new). `get CHANNEL` exits with 13 once the channel has expired, even if its output is already whole. The output is left as it is. Renew the channel, or give the release's manifest.
@@ -942,10 +943,12 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A following server ignores `pause` and `set_limits`](a-following-server-ignores-pause-and-set-limits.md) | new |
 | S3 | [A following server's memory grows with promotions](a-following-servers-memory-grows-with-promotions.md) | new |
 | S3 | [A full line was taken for a firewall](a-full-line-is-taken-for-a-firewall.md) | new |
+| S3 | [A game in a container changed sides of a rollout at every update](a-game-in-a-container-changed-sides-of-a-rollout.md) | new |
 | S3 | [A game is called ready with the empty folders of an update that was cut short](finishing-first-calls-a-game-ready-with-stray-folders.md) | new |
 | S3 | [A game that began on its beta showed the beta as its launch](a-game-that-began-on-beta-showed-the-beta.md) | new |
 | S3 | [A game that root had installed could not be updated by its player](a-game-that-root-installed-could-not-be-updated.md) | new |
 | S3 | [A game that saved ended its own install](a-game-that-saves-ends-its-own-install.md) | new |
+| S3 | [A game that was moved to another disk was taken back out of its rollout](a-moved-game-was-taken-out-of-its-rollout.md) | new |
 | S3 | [A good ticket was turned away just after a promotion or a rollback](a-good-ticket-was-turned-away-at-a-promotion.md) | new |
 | S3 | [A half updated game could not finish once its URL gave an older release](a-rolled-back-url-left-a-game-half-updated.md) | new |
 | S3 | [A half updated game waited minutes for a dead network](a-half-updated-game-waited-for-a-dead-network.md) | new |
@@ -1311,6 +1314,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [`status` cannot correct a clock](status-cannot-correct-a-clock.md) | new |
 | S3 | [`status` counted on another release's staged files, which `update` puts away unread](status-counts-on-a-stage-that-update-parks.md) | new |
 | S3 | [`status` ignored the limit on disk](status-ignored-the-limit-on-disk.md) | new |
+| S3 | [`status` of a withdrawn game waited five seconds for a silent origin](status-of-a-withdrawn-game-waited-five-seconds.md) | new |
 | S3 | [`status` offered a half updated game what `update` refused](status-still-offers-what-update-refuses.md) | new |
 | S3 | [`status` overstated the download after a killed rewrite](status-overstates-after-a-killed-rewrite.md) | new |
 | S3 | [`update` exited with 1 after it had said "saved", if its download could not be deleted](update-failed-after-it-had-saved.md) | new |

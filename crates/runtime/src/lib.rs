@@ -131,9 +131,9 @@ pub use seeder_list::{read_seeder_list, seeder_list_location};
 pub use shared_proofs::{SharedProofs, Sharer};
 pub use stall::Stall;
 pub use state::{
-    amended_manifest, claim_state, holds_unlisted_proof, keep_lot, lot_in, move_records,
-    peer_identity, peer_key, proofs, remember_ticket, remember_withdrawal, remembered_contacts,
-    remembered_ticket, retire_state, settle_identity, share_identity,
+    amended_manifest, claim_state, holds_unlisted_proof, inherited_lot_in, keep_lot, lot_in,
+    move_records, peer_identity, peer_key, proofs, remember_ticket, remember_withdrawal,
+    remembered_contacts, remembered_ticket, retire_state, settle_identity, share_identity,
 };
 pub use statements::{
     Asker, NOTE, read_statements, read_with_servers, statement_location, withdrawal_location,

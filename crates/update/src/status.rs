@@ -81,7 +81,8 @@ impl Target {
 pub fn status(options: &Options, controls: &Controls) -> Result<Status, Error> {
     options.peer.check()?;
     let mut options = options.clone();
-    let channel = Channel::new(Arc::new(InstallLock::new(&options.install)), options.seed()?);
+    let channel =
+        Channel::new(Arc::new(InstallLock::new(&options.install)), options.seed()?).in_a_hurry();
     options.peer.manifest = channel.first(&options.peer, controls)?;
     let mut weighed = weigh(&options, controls);
     let mut questions = 0;

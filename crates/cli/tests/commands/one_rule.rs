@@ -1,6 +1,7 @@
 //! An update and `status` go by the latest ledger that any source has, and by the install's own lot.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
@@ -48,6 +49,23 @@ fn a_cached_withdrawal_hides_no_fix() {
         assert_eq!(status(), json!(["2", false, null]));
         studio.assert_gives("2", "");
     }
+}
+
+#[test]
+fn status_of_a_withdrawn_game_waits_no_longer_for_a_silent_origin_than_any_status() {
+    let studio = Studio::with_an_origin();
+    studio.push("1");
+    let mut origin = studio.origin();
+    studio.assert_gives("1", "");
+    studio.game.succeed("withdraw 1 --reason crashes");
+    origin.signal(rustix::process::Signal::STOP);
+    // An update's wait takes 5 s every time. A busy machine may hold up some runs of a shorter one.
+    let is_sooner = (0..10).any(|_| {
+        let since = Instant::now();
+        assert_eq!(studio.status()["withdrawn"], "crashes");
+        since.elapsed() < Duration::from_secs(5)
+    });
+    assert!(is_sooner);
 }
 
 #[test]

@@ -174,3 +174,23 @@ fn a_stored_folder_opens_whole_and_goes_on() {
 fn a_stored_bucket_opens_whole_and_goes_on() {
     Game::in_a_bucket().into_iter().for_each(opens_whole_and_goes_on);
 }
+
+/// See journal/bugs/copies-of-an-earlier-install-share-one-lot.md.
+#[test]
+#[should_panic(expected = "known issue: copies of an earlier install share one lot")]
+fn copies_of_a_stored_install_fall_on_both_sides_of_a_rollout() {
+    let game = Game::in_a_folder().unwrap();
+    let _origin = game.origin();
+    game.json("promote 4 --to live --percent 50");
+    let side_of = |number| {
+        let copy = format!("copy-{number}");
+        assert!(game.tool(&format!("cp -a current {copy}")).status().unwrap().success());
+        let own = format!("--install {copy} --state current.state --ticket current.ticket");
+        let line = format!("update {}/live.channel {own} {} --json", game.url, game.pin());
+        Process::spawn(game.command(&line)).expect_success();
+        game.read(&format!("{copy}/data/pak"))
+    };
+    let first = side_of(0);
+    let is_split = (1..12).any(|number| side_of(number) != first);
+    assert!(is_split, "known issue: copies of an earlier install share one lot");
+}

@@ -9,20 +9,28 @@ use crate::{Error, platform};
 
 const LOT: &str = "lot";
 
-/// The lot that was drawn in this state folder. `None` if there is none, or the folder is a copy.
+/// The lot that this state folder has, wherever it was drawn.
 pub fn lot_in(state: &Path) -> Result<Option<[u8; 16]>, Error> {
-    let state = &Place::named_folder(state);
+    Ok(read(&Place::named_folder(state))?.first_chunk().copied())
+}
+
+/// That lot if it was drawn elsewhere, so that the folder has been moved or is a copy.
+pub fn inherited_lot_in(state: &Path) -> Result<Option<[u8; 16]>, Error> {
+    inherited(&Place::named_folder(state))
+}
+
+fn inherited(state: &Place) -> Result<Option<[u8; 16]>, Error> {
     let noted = read(state)?;
     let Some((lot, drawn_at)) = noted.split_first_chunk() else { return Ok(None) };
     let is_here =
         Home::from_bytes(drawn_at).zip(Home::of(state)).is_some_and(|(was, is)| was.may_be(&is));
-    Ok(is_here.then_some(*lot))
+    Ok((!is_here).then_some(*lot))
 }
 
-/// Keeps this lot for the folder as it is now. Only for whoever holds the install's lock.
+/// Keeps this lot for the folder as it is now. An inherited one stays inherited. Only for whoever holds the install's lock.
 pub fn keep_lot(state: &Place, lot: [u8; 16]) -> Result<(), Error> {
     let note = || Home::of(state).map(|home| [&lot[..], &home.to_bytes()].concat());
-    if note() == Some(read(state)?) {
+    if note() == Some(read(state)?) || inherited(state)? == Some(lot) {
         return Ok(());
     }
     let folder = files::create_own_folder(state.clone())?;

@@ -57,7 +57,7 @@ use evidence::Journals;
 pub(crate) use evidence::{Dated, Evidence, Kept};
 pub(crate) use flooded::Flooded;
 pub(crate) use journal::Journal;
-pub use lot::{keep_lot, lot_in};
+pub use lot::{inherited_lot_in, keep_lot, lot_in};
 pub use moving::{claim_state, move_records, retire_state};
 pub(crate) use noting::{Known, known_in};
 pub(crate) use ownership::{Claim, Fingerprint, Ownership};

@@ -29,6 +29,8 @@ pub(crate) struct Channel {
     lock: Arc<InstallLock>,
     /// The install's lot. With none it is in no rollout.
     seed: Option<[u8; 16]>,
+    /// How long a source that does not answer is waited for.
+    silence_max: Duration,
     heard: Mutex<Heard>,
 }
 
@@ -45,7 +47,12 @@ struct Heard {
 
 impl Channel {
     pub(crate) fn new(lock: Arc<InstallLock>, seed: Option<[u8; 16]>) -> Self {
-        Self { lock, seed, heard: Mutex::default() }
+        Self { lock, seed, silence_max: sources::SILENCE_MAX, heard: Mutex::default() }
+    }
+
+    /// The same for `status`, which waits less for a silent source.
+    pub(crate) fn in_a_hurry(self) -> Self {
+        Self { silence_max: sources::BRIEF_SILENCE_MAX, ..self }
     }
 
     /// The manifest with which to begin: the `peer`'s own, unless the loader has chosen that for another lot.
@@ -171,7 +178,9 @@ impl Channel {
                 && manifest.ledger().is_some_and(|it| it.withdrawal(manifest.id()).is_some());
         let reach = if has_it_from_the_swarm { Reach::Site } else { reach };
         let peer = runtime::Options { manifest, ..peer.clone() };
-        let Some(news) = sources::later_ledger(&peer, reach, controls) else { return false };
+        let Some(news) = sources::later_ledger(&peer, reach, self.silence_max, controls) else {
+            return false;
+        };
         self.hear(&news);
         if let Some(Err(error)) = self.lock.disk_if_held().map(|disk| remember(&disk, &news)) {
             tracing::warn!(%error, "the channel's latest state is not written down");

@@ -13,7 +13,10 @@ use crate::origins;
 use crate::release::loader_for;
 
 /// Outlasts a dial, and the tries at a web server. An error or a withdrawal may be waiting to be told.
-const SILENCE_MAX: Duration = Duration::from_secs(5);
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(5);
+
+/// One dial, which is what `status` gives the origins.
+pub(super) const BRIEF_SILENCE_MAX: Duration = Duration::from_millis(3500);
 
 /// Who is asked.
 #[derive(Clone, Copy)]
@@ -28,6 +31,7 @@ type Source = fn(&runtime::Options, &Controls) -> Option<Manifest>;
 pub(super) fn later_ledger(
     peer: &runtime::Options,
     reach: Reach,
+    silence_max: Duration,
     controls: &Controls,
 ) -> Option<Manifest> {
     peer.manifest.followed()?;
@@ -52,7 +56,7 @@ pub(super) fn later_ledger(
             match answers.recv_timeout(POLL) {
                 Ok(Some(heard)) if heard.ledger() != peer.manifest.ledger() => break Some(heard),
                 Err(RecvTimeoutError::Disconnected) => break None,
-                _ if controls.is_stopped() || since.elapsed() > SILENCE_MAX => break None,
+                _ if controls.is_stopped() || since.elapsed() > silence_max => break None,
                 _ => {}
             }
         };

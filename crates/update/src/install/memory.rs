@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use patchswarm_runtime::{self as runtime, file_name_of};
-use patchswarm_trust::{Cohort, Game, Ledger, Manifest, Memory, PatchId, PeerId, Relation};
+use patchswarm_trust::{
+    ChannelState, Cohort, Game, Ledger, Manifest, Memory, PatchId, PeerId, Relation,
+};
 
 use super::disk::{Disk, STATE};
 use super::notes::unless_full;
@@ -44,6 +46,26 @@ pub(crate) fn memory_and_cohort_of(install: &Path) -> Result<(Option<Memory>, Co
     let Some(disk) = Disk::existing(install)? else { return Ok(Default::default()) };
     let profile = Profile::read(&disk)?;
     Ok((profile.memory(&disk)?, profile.cohort(&disk)?))
+}
+
+/// Whether the game in this folder must draw another lot than this, for the manifest's channel.
+///
+/// A copy cannot be told from a game that was moved. So an inherited lot holds for a rollout that the install has
+/// already met, in which it must not change sides, and for no other.
+pub(crate) fn is_spent(install: &Path, lot: [u8; 16], manifest: &Manifest) -> Result<bool, Error> {
+    let Some(disk) = Disk::existing(install)? else { return Ok(false) };
+    let profile = Profile::read(&disk)?;
+    if profile.cohort_seed.is_some() || runtime::inherited_lot_in(&disk.own(STATE))? != Some(lot) {
+        return Ok(false);
+    }
+    let held = profile.memory(&disk)?;
+    let manifest = held.as_ref().map_or_else(|| manifest.clone(), |it| manifest.with_memory(it));
+    let Some(channel) = manifest.channel_state().filter(|it| it.next.is_some()) else {
+        return Ok(true);
+    };
+    let rollout = |it: &ChannelState| it.next.and(it.drawn_by.or(it.next));
+    let met = || rollout(held.as_ref()?.ledger()?.channel(&manifest.followed()?.name)?);
+    Ok(met() != rollout(channel) && profile.holding(&disk) != channel.next)
 }
 
 /// Gives the install, and every copy of it, the seed of a cohort that has been named. The caller holds its lock.

@@ -100,8 +100,8 @@ pub(crate) use download::{Cleared, Download, News, Supply};
 pub(crate) use finishing::finish_mixed;
 pub(crate) use kept_manifest::kept_manifest;
 pub(crate) use memory::{
-    Request, cohort_of, holding_of, keep_named_seed, keep_own_seed, memory_and_cohort_of, remember,
-    under, withdrawal_in,
+    Request, cohort_of, holding_of, is_spent, keep_named_seed, keep_own_seed, memory_and_cohort_of,
+    remember, under, withdrawal_in,
 };
 pub(crate) use pace::{POLL, Pace};
 pub use pace::{Phase, Report};

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use patchswarm_runtime::{self as runtime, Manifest, Part};
 use patchswarm_trust::{Cohort, Followed};
 
-use crate::install::{Request, WebPlace, Wishes, cohort_of};
+use crate::install::{Request, WebPlace, Wishes, cohort_of, is_spent};
 use crate::{Error, Parts};
 
 /// How to run an [`Updater`].
@@ -102,13 +102,17 @@ impl Options {
         crate::locking::default_state(install)
     }
 
-    /// The seed of the named cohort, or else the lot that the install has, if any.
+    /// The seed of the named cohort, or else the lot that the install has, if any and unless it must draw another.
     pub(crate) fn seed(&self) -> Result<Option<[u8; 16]>, Error> {
-        match (&self.cohort, self.peer.manifest.followed()) {
-            (Some(account), _) => Ok(Some(Cohort::seed_of(account))),
-            (None, Some(Followed { cohort: Some(cohort), .. })) => Ok(cohort.seed),
-            (None, Some(_)) => Ok(cohort_of(&self.install)?.seed),
-            (None, None) => Ok(None),
+        let lot = match (&self.cohort, self.peer.manifest.followed()) {
+            (Some(account), _) => return Ok(Some(Cohort::seed_of(account))),
+            (None, Some(Followed { cohort: Some(cohort), .. })) => cohort.seed,
+            (None, Some(_)) => cohort_of(&self.install)?.seed,
+            (None, None) => None,
+        };
+        match lot {
+            Some(lot) if is_spent(&self.install, lot, &self.peer.manifest)? => Ok(None),
+            lot => Ok(lot),
         }
     }
 
