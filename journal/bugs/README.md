@@ -51,7 +51,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 
 ## Wrong clocks
 
-- [An origin's wrong clock stopped every right player](an-origins-wrong-clock-expired-a-channel.md) (S2, partly mended; found as new). If an origin has no time servers, and its clock was wrong from its start but fits the ledger's dates, right players take its time, and those with `--strict-clock` wait.
+- [An origin's wrong clock stopped every right player](an-origins-wrong-clock-expired-a-channel.md) (S2, partly mended; found as new). If an origin has no time servers, and its clock was wrong from its start, right players take its time, and those with `--strict-clock` wait. If that clock is past a channel's expiry, all of the channel's players wait.
 - [A wrong clock is not refused while an origin's only true time server has nothing to second it](a-lone-true-time-server-is-not-believed.md) (S3, no fix is possible; found as new). If most of an origin's time servers are down or false, and the origin was frozen meanwhile or started with a wrong clock, wrong clocks are served until a majority is back or another origin is heard. No bad block passes for it.
 - [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) (S3, partly mended; found as K17). A peer with a wrong clock whose only way to an origin is a peer behind a NAT, which must call it, can trade blocks for longer than a key interval before it is refused. No bad block passes for it.
 - [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) (S3, no fix is possible; found as K17, C7). While no origin that knows the time can be found, a wrong clock is refused only if earlier stamps or keys show it. Promise 5e allows that, and no bad block passes for it.
@@ -251,6 +251,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [A repeated `revoke` stops an earlier key of that name](a-repeated-revoke-stops-an-earlier-key-of-that-name.md) | new |
 | S1 | [A restart deleted what had been made of a later part](a-restart-deletes-a-later-parts-download.md) | new |
 | S1 | [A restart deletes the live release](a-restart-deletes-the-live-release.md) | new |
+| S1 | [A restarted origin confirmed an expired channel](a-restarted-origin-confirmed-an-expired-channel.md) | new |
 | S1 | [A restarted origin looks for withdrawals in the wrong place](a-restarted-origin-looks-for-withdrawals-in-the-wrong-place.md) | new |
 | S1 | [A restarted origin missed a withdrawal behind a redirect](a-restarted-origin-misses-a-withdrawal-behind-a-redirect.md) | new |
 | S1 | [A restarted origin that copies a fix hides a withdrawal](a-restarted-origin-that-copies-a-fix-hides-a-withdrawal.md) | new |
@@ -424,6 +425,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [One game's handover signs for every game](one-games-handover-signs-for-every-game.md) | new |
 | S1 | [One hand-signed list kept bans and seeders from the other channels](one-hand-signed-list-stopped-the-others.md) | new |
 | S1 | [One mod made a save pass for an old version's file](a-save-at-a-once-shipped-path-is-moved.md) | B65 |
+| S1 | [One push from a fast clock let every wrong clock in](a-push-from-a-fast-clock-let-wrong-clocks-in.md) | new |
 | S1 | [One read error at a start deleted an origin's only proof](a-read-error-deleted-a-proof.md) | J1 |
 | S1 | [Other commands take a rollout's players back](other-commands-take-a-rollouts-players-back.md) | new |
 | S1 | [Overlapping jobs undo a hotfix](overlapping-jobs-undo-a-hotfix.md) | new |

@@ -12,11 +12,11 @@ Found as new. Severity S2. Partly mended.
 
 **Cause.** The origin stated its own clock, and expired channels by it, whatever it had seen.
 
-**Fix.** [It abstains while it doubts its clock](../when-an-origin-doubts-its-clock.md), and a clock that nothing vouches for expires no channel. That also holds while its time servers have yet to answer.
+**Fix.** [It abstains after a step of its clock](../when-an-origin-doubts-its-clock.md). Doubting the clock by the ledger's dates was undone, since it [confirmed expired channels](a-restarted-origin-confirmed-an-expired-channel.md) and [let wrong clocks in](a-push-from-a-fast-clock-let-wrong-clocks-in.md).
 
-**Test.** `an_origin_whose_unkept_clock_is_past_the_expiry_abstains_and_a_right_player_installs` has real processes. `crates/protocol/tests/rules/origin_clocks.rs` has the step, the ledger's dates and the expiry.
+**Test.** `with_no_time_servers_a_step_is_not_stated_until_it_is_undone_or_vouched_for` in `crates/protocol/tests/rules/origin_clocks.rs`.
 
-**Cost.** Wrong clocks are served during the doubt. After a restart, an origin whose clock nothing vouches for confirms an expired channel's release for up to one more term.
+**Cost.** Wrong clocks are served during the doubt.
 
-**Still open.** If an origin has no time servers, and its clock was wrong from its start but fits the ledger's dates, right players take its time, and those with `--strict-clock` wait.
-The expected failure is `an_origin_that_started_a_minute_ahead_states_no_time`.
+**Still open.** If an origin has no time servers, and its clock was wrong from its start, right players take its time, and those with `--strict-clock` wait. If that clock is past a channel's expiry, all of the channel's players wait.
+The expected failures are `an_origin_that_started_a_minute_ahead_states_no_time` and `an_origin_that_started_a_term_ahead_stops_no_right_player`.

@@ -306,8 +306,7 @@ fn a_lone_origin_with_an_empty_disk_says_no_yes_once_its_channel_has_expired() {
     [LIVE, "r1"].iter().for_each(|it| copy(&launch, it, &format!("cache/{it}")));
     launch.write("copy", launch.read("r1/public/release.manifest"));
     withdraw(&launch, 1);
-    // The 1 says that a time service keeps the shifted clock.
-    launch.write("shift", [&[0; 16][..], &[1]].concat());
+    launch.write("shift", [0; 16]);
     let_eight_days_pass(&launch);
     let mut origin = origin(&launch, &format!("cache/{LIVE}"), "--clock-shift shift");
     expect(&mut origin, "started", &launch, 1);

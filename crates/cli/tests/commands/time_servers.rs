@@ -160,24 +160,6 @@ fn an_origin_judges_a_channels_expiry_by_its_time_server() {
 }
 
 #[test]
-fn an_origin_whose_unkept_clock_is_past_the_expiry_abstains_and_a_right_player_installs() {
-    let game = Game::before_init(None);
-    let pin = game.json(&format!("{} --valid 1h", game.init_line()))["game"].take();
-    let game = Game { pin: pin.as_str().unwrap().into(), ..game };
-    game.push("1.0", "live");
-    game.launch.write("shift", [3 * 3_600_000_000, 0].map(i64::to_le_bytes).as_flattened());
-    let mut origin = game.start(&format!(
-        "origin --follow www/live.channel --store origin --key keys/origin-0.key --json \
-         --http 127.0.0.1:0 --listen 127.0.0.1:{} --clock-shift shift",
-        game.launch.port
-    ));
-    let site = Site::of(&mut origin);
-    site.wait_until(|site| warns(site, "clock_doubted"));
-    assert!(!warns(&site, "time_servers_failed"));
-    game.assert_gives("live", "1.0");
-}
-
-#[test]
 fn a_name_whose_first_address_is_dead_is_asked_at_the_next_by_nts() {
     let (Some(launch), server) = (launch(), Server::new()) else { return };
     let _server = server.start(&launch, false);

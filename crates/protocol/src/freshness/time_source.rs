@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use patchswarm_trust::{Digest, Ledger};
+use patchswarm_trust::Digest;
 use rand::RngExt;
 
 use super::own_clock::{DRIFT_DIVISOR, OwnClock};
@@ -62,7 +62,7 @@ pub(crate) struct TimeSource {
     is_abstaining: bool,
     is_doubted: bool,
     /// While the own clock is doubted: the servers' last Unix time, and when they gave it.
-    better_time: Option<(u64, Time)>,
+    pub(crate) better_time: Option<(u64, Time)>,
 }
 
 impl TimeSource {
@@ -76,16 +76,11 @@ impl TimeSource {
     }
 
     /// Must come before each stamp, so that none is signed on a step that has not been noticed.
-    pub(crate) fn judge_own_clock(&mut self, cx: &mut Context, ledger: Option<&Ledger>) {
-        self.own.judge(cx, ledger);
+    pub(crate) fn judge_own_clock(&mut self, cx: &mut Context) {
+        self.own.judge(cx);
         if self.servers == 0 {
             self.report_abstention(cx, self.own.doubted_since);
         }
-    }
-
-    /// The Unix time by which channels expire, and when it held, unless it is simply the wall clock's.
-    pub(crate) fn expiry_time(&self, cx: &Context) -> Option<(u64, Time)> {
-        self.better_time.or_else(|| Some((self.own.cautious_time(cx)?, cx.now)))
     }
 
     /// Whether challenges should wait for a query. They do not while the servers are down.

@@ -14,19 +14,17 @@ impl Node {
         due_at.filter(|_| !self.time_source.is_worth_waiting_for())
     }
 
-    /// Brings up to date the time that an origin states, and the one by which it expires channels.
+    /// Brings up to date the time that an origin states.
     pub(super) fn mind_own_clock(&mut self) {
         if self.authority.is_some() {
-            let ledger = self.statements.lead().manifest().ledger();
-            self.time_source.judge_own_clock(&mut self.cx, ledger);
-            self.statements.set_better_time(self.time_source.expiry_time(&self.cx));
+            self.time_source.judge_own_clock(&mut self.cx);
         }
     }
 
     pub(super) fn advance_seals(&mut self) {
         self.mind_own_clock();
         if let Some(time) = self.time_source.conclude(&mut self.cx) {
-            self.mind_own_clock();
+            self.statements.set_better_time(self.time_source.better_time);
             self.answer_seals(Queue::Held, time);
             self.time_source.ask_origins(&mut self.cx, self.routes.origins());
         }
