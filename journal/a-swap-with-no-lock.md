@@ -37,3 +37,12 @@ The S3 library's retries went by count, and knew neither `400 RequestTimeout` no
 The first row is short because `withdraw` tries the store before it turns to the origins.
 
 For silence we weighed a limit that grows with the object's size. An object of 16 MiB needs nine minutes on the slowest line that we allow for, so that limit would have stayed as it was. The library's client cannot show an upload's progress, so ours hands the body over in pieces of 64 KiB and notes when each is taken.
+
+A push of 3 GB of random data went to a mock bucket on loopback, at which one request in a hundred failed or hung. It was killed half way, and run again.
+
+| run | faults that were drawn | uploaded, of the build | both runs took |
+| --- | --- | --- | --- |
+| 1 | four foreign 404s, two closed connections, two 500s, one `RequestTimeout` | 1.011 | 41 s |
+| 2, with half of the faults hangs | seven hangs, one 500, one `SlowDown` | 1.012 | 72 s |
+
+The folder's swap was not timed by itself.

@@ -11,3 +11,19 @@ Some sound fixes broke a script's set-up. Those scripts were run as copies, with
 | a Windows and a Linux command on one folder | It waited until the folder's lock was taken. | It waits for [the turn](a-swap-with-no-lock.md). |
 | a ban that waits for the records | It held that lock. | It hangs the sync. |
 | a launcher with rotten spare objects | It waited for `sharing`, which never comes once they are deleted. | It does not wait for that, and still judges the traffic. |
+| a promotion that deletes the bad block | It promotes another game, which `promote` now refuses. | `--force`. |
+| an unbanned key that forges again | It had a fresh proof lapse at one hotfix, which was itself a bug. | Two ledgers, 91 and 100 days apart. |
+
+With those, 82 of the 85 worst scripts said mended on the merged code, 14 of them as copies. The other three are [the late launches' rules](three-rules-that-were-not-kept.md).
+The script of an amnesty that misses a swarm broke twice in its set-up. A copy that printed the attacker's deeds then met such a round: it had forged nothing, since its victim had finished first.
+
+## What the independent checks said of them
+
+Three tests of the mends read the changed scripts and tests. They did not see the last two rows above. They found no assertion that was loosened to hide a bug, but for one test of an expired channel, whose old set-up [showed a new bug](when-an-origin-doubts-its-clock.md). These judge less than they did:
+
+- The upgrade's copies trust the origin's disk everywhere, so they no longer try a default origin after an import. The test harness's plain origin does the same.
+- In the copies of earlier bugs' scripts, `vouch` runs in the background and carries the ledger, so it could deliver the very withdrawal that is under test.
+- The script of a paused server looks for the old lock, and so passes with no pause inside a swap. A new one did pause or kill a server inside its turn, 11 times. Another server then saved a ban within 1.1 s.
+- The recorder always gives `promote` a `--drop`, and always vouches.
+
+The same three tests found 21 bugs, 14 of them brought by the mends. Each has its page.
