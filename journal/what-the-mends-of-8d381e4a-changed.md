@@ -14,7 +14,7 @@ Some sound fixes broke a script's set-up. Those scripts were run as copies, with
 | a promotion that deletes the bad block | It promotes another game, which `promote` now refuses. | `--force`. |
 | an unbanned key that forges again | It had a fresh proof lapse at one hotfix, which was itself a bug. | Two ledgers, 91 and 100 days apart. |
 
-With those, 82 of the 85 worst scripts said mended on the merged code, 14 of them as copies. The other three are [the late launches' rules](three-rules-that-were-not-kept.md).
+With those, 82 of the 85 worst scripts said mended on the merged code, 14 of them as copies. The other three are [the late launches' rules](three-rules-that-were-not-kept.md). The mend of an origin's wrong clock was then [undone](when-an-origin-doubts-its-clock.md), since it gave two wrong answers, which leaves 81.
 The script of an amnesty that misses a swarm broke twice in its set-up. A copy that printed the attacker's deeds then met such a round: it had forged nothing, since its victim had finished first.
 
 ## What the independent checks said of them
@@ -26,4 +26,6 @@ Three tests of the mends read the changed scripts and tests. They did not see th
 - The script of a paused server looks for the old lock, and so passes with no pause inside a swap. A new one did pause or kill a server inside its turn, 11 times. Another server then saved a ban within 1.1 s.
 - The recorder always gives `promote` a `--drop`, and always vouches.
 
-The same three tests found 21 bugs, 14 of them brought by the mends. Each has its page.
+The same three tests found 21 bugs, 14 of them brought by the mends. Each has its page. Nobody independent has tried the mends of those.
+
+The scripts of bugs that were mended before were run only in part, and as they are. None showed its bug again, but over a quarter proved nothing, mostly because their origin waits to be vouched for. The others' broken set-ups were not traced.
