@@ -892,6 +892,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [`unlock` succeeds though the web folder was not written](unlock-succeeds-though-the-web-folder-was-not-written.md) | new |
 | S2 | [`withdraw` did not call an origin that had not moved yet](withdraw-missed-an-origin-that-had-not-moved-yet.md) | new |
 | S2 | [`withdraw` missed a site beside other copies of the key](withdraw-missed-a-site-beside-other-copies-of-the-key.md) | new |
+| S3 | [A 409 was taken for a lost swap](a-409-was-taken-for-a-lost-swap.md) | new |
 | S3 | [A Node worker that was terminated left its job running](a-terminated-worker-kept-its-job.md) | new |
 | S3 | [A SOCKS5 login failed where none was needed](a-socks5-login-fails-where-none-is-needed.md) | new |
 | S3 | [A VPN that came on silenced a player's neighbours for 15 s](a-vpn-silenced-a-players-neighbours.md) | new |

@@ -201,13 +201,18 @@ impl Backend for Bucket {
         let mode = expected.map_or(PutMode::Create, |version| {
             PutMode::Update(UpdateVersion { e_tag: Some(tag_of(version)), version: None })
         });
+        let fault = "it does not implement conditional writes";
         self.request((&path, Size::Small), async |client| {
             let options = put_options(mode.clone(), CHANGING);
-            match client.put_opts(&path, http::in_pieces(&bytes), options).await {
-                Err(error) if Refusal::of(&error).is_some_and(|it| it.is_a_lost_swap()) => Ok(None),
-                put => put.map(|it| Some(version_of(it.e_tag))),
+            let put = client.put_opts(&path, http::in_pieces(&bytes), options).await;
+            match put.as_ref().err().and_then(Refusal::of) {
+                Some(refusal) if refusal.is_a_lost_swap() => Ok(Ok(None)),
+                Some(Refusal { status: 501, .. }) => {
+                    Ok(Err(Error::NoSwap { store: format!("{self:?}"), fault }))
+                }
+                _ => put.map(|it| Ok(Some(version_of(it.e_tag)))),
             }
-        })
+        })?
     }
 
     fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error> {

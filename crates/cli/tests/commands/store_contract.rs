@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use patchswarm_store::{Address, Error, Polled, S3Settings, Store};
@@ -137,6 +138,24 @@ fn a_bucket_keeps_the_contract_with_one_write_a_second_to_a_name() {
         Fate::Pass
     });
     racing_swaps_lose_nothing(&store, 1);
+}
+
+#[test]
+fn a_write_that_meets_another_is_repeated_and_one_that_is_not_implemented_is_not() {
+    let Some(bucket) = Bucket::new() else { return };
+    let (store, is_first_try) = (bucket.opened(), AtomicBool::new(true));
+    bucket.proxy.set(move |method, _| {
+        match method == "PUT" && is_first_try.fetch_xor(true, Ordering::SeqCst) {
+            true => Fate::Refuse(409, "ConditionalRequestConflict"),
+            false => Fate::Pass,
+        }
+    });
+    let first = store.swap("ledger", None, "1").unwrap().unwrap();
+    assert!(store.swap("ledger", Some(&first), "2").unwrap().is_some());
+    assert_eq!(store.swap("ledger", Some(&first), "3").unwrap(), None);
+
+    bucket.proxy.set(|_, _| Fate::Refuse(501, "NotImplemented"));
+    assert!(matches!(store.check_swap(), Err(Error::NoSwap { .. })));
 }
 
 #[test]

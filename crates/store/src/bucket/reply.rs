@@ -45,9 +45,9 @@ impl Refusal {
         self.status == 404 && self.code == "NoSuchKey"
     }
 
-    /// Whether a conditional write has found another version, or has met another write.
+    /// Whether a conditional write has found another version. A 409 says only that it met another write, and is repeated.
     pub(super) fn is_a_lost_swap(&self) -> bool {
-        matches!(self.status, 304 | 409 | 412) || self.is_no_such_file()
+        matches!(self.status, 304 | 412) || self.is_no_such_file()
     }
 }
 
