@@ -54,6 +54,10 @@ impl Fit {
         self.has_answered && self.failures_in_a_row <= CHANCE_FAILURES_MAX
     }
 
+    pub(crate) fn has_just_failed(&self) -> bool {
+        self.failures_in_a_row > 0
+    }
+
     /// The answer to a request for `len` bytes began after this long. The length grows slowly, so that
     /// few requests are lost in finding a path's limit again.
     pub(crate) fn answered(&mut self, len: u64, took: Duration) {

@@ -19,6 +19,7 @@
 //! | --- | --- |
 //! | cuts an answer, or sends a shorter range | goes on from the byte that it has reached |
 //! | fails, or shows a portal's page, in mid-generation | keeps what has come for a while, and asks again |
+//! | limits its connections | sends one request at a time, ahead of its reads of small files |
 //! | sends `Retry-After` | sends that site nothing, from the whole process, for that long or five minutes |
 //! | refuses or drops long answers | halves its requests, and lets them grow again |
 //! | holds an answer back to scan it | says so, asks for half, and waits twice as long |
@@ -47,6 +48,7 @@ mod ranges;
 mod retry;
 mod throttle;
 mod uplink;
+mod way;
 
 pub use client::{Call, Client, LazyClient, Reply, SmallFile, Wanted};
 pub use error::{FetchError, Miss};

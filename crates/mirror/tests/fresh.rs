@@ -2,9 +2,11 @@
 
 mod web;
 
+use std::sync::Mutex;
 use std::time::Duration;
 
-use patchswarm_mirror::{Client, FetchError, Miss, Throttle, Wanted};
+use patchswarm_mirror::{Client, FetchError, Mirror, Miss, Throttle, Wanted};
+use patchswarm_trust::{Identity, Layout, Manifest, Terms};
 
 use self::web::{Server, answer, cut, encoded, part};
 
@@ -26,6 +28,35 @@ fn file(version: u8) -> Vec<u8> {
 async fn fetch(server: &Server, wanted: &Wanted) -> Result<Vec<u8>, FetchError> {
     let (client, throttle) = (Client::direct().unwrap(), Throttle::default());
     client.get_fresh(&server.url, wanted, &throttle).await.map(|it| it.bytes)
+}
+
+#[tokio::test]
+async fn small_files_that_are_read_without_a_pause_let_a_download_have_the_only_connection() {
+    let connection = Mutex::new(());
+    let server = Server::start(move |asked| {
+        let held =
+            connection.try_lock().map(|_held| std::thread::sleep(Duration::from_millis(100)));
+        if held.is_ok() { part(&file(0), asked.range(), "") } else { answer("503 ", b"") }
+    });
+    let (key, layout) = (Identity::from_bytes(&[1; 32]), Layout::new(100_007, 4096).unwrap());
+    let manifest = Manifest::publish(&file(0)[..], layout, Terms::example(key.id()), &key).unwrap();
+    let (client, mirror, throttle) =
+        (Client::direct().unwrap(), Mirror::new(&server.url), Throttle::default());
+    let keep_reading = async {
+        loop {
+            client.get_fresh(&server.url, &ONCE, &throttle).await.ok();
+        }
+    };
+    let download = async {
+        for _ in 0..5 {
+            tokio::time::sleep(Duration::from_millis(30)).await;
+            if client.generation(&manifest, &mirror, 0, &throttle).await.is_ok() {
+                return;
+            }
+        }
+        panic!("the download never got the connection");
+    };
+    tokio::select! { () = keep_reading => {}, () = download => {} }
 }
 
 #[tokio::test]

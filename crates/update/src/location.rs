@@ -82,6 +82,8 @@ fn load(
     let (pinned, trust) = (trust.pin(), remembered(trust, install)?);
     let (memory, cohort) = memory_and_cohort_of(install)?;
     let loader = loader(trust, memory.as_ref(), controls).choosing_for(Some(cohort));
+    // Read first, since a slow fetch has the game finished meanwhile, and the record then drops it.
+    let kept = kept_manifest(install, location);
     let loaded = loader.telling(tell).manifest(location);
     // A captive portal answers with a web page.
     if let Err(
@@ -98,7 +100,7 @@ fn load(
         | Failed::StoppedKey(_)
         | Failed::Statement { .. }),
     ) = &loaded
-        && let Some(kept) = kept_manifest(install, location)?
+        && let Some(kept) = kept?
         && trust.pin().is_none_or(|pin| kept.manifest.matches_pin(pin))
     {
         tracing::warn!(%error, "the game is half updated, so the same release is used again");

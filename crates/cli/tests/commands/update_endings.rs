@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use patchswarm_runtime::files;
+use patchswarm_update::installed;
 
 use crate::harness::{Launch, Process, free_port};
 use crate::update_faults::{can_run, copy, fetch_everything, held_at, under, update};
@@ -23,6 +24,11 @@ fn a_rewrite_ends_though_its_manifest_is_no_longer_on_the_web() {
 #[test]
 fn a_rewrite_ends_though_its_manifests_url_gives_a_web_page() {
     assert_a_rewrite_ends_despite(200, |_| b"<html>".into(), (7, "sign in"));
+}
+
+#[test]
+fn a_rewrite_that_has_ended_before_its_url_fails_is_a_success() {
+    assert_a_rewrite_ends(true, (404, true), |_| b"<html>".into(), (7, "404"));
 }
 
 #[test]
@@ -41,13 +47,14 @@ fn assert_a_rewrite_ends_despite(
     failure: (i32, &str),
 ) {
     for is_same_url in [true, false] {
-        assert_a_rewrite_ends(is_same_url, status, &body, failure);
+        assert_a_rewrite_ends(is_same_url, (status, false), &body, failure);
     }
 }
 
+/// If the answer `is_late`, it comes only once the game is whole.
 fn assert_a_rewrite_ends(
     is_same_url: bool,
-    status: u16,
+    (status, is_late): (u16, bool),
     body: impl Fn(&Launch) -> Vec<u8>,
     (code, advice): (i32, &str),
 ) {
@@ -57,11 +64,18 @@ fn assert_a_rewrite_ends(
     let launch = released("--open");
     let (manifest, is_up) = (launch.read(MANIFEST), Arc::new(AtomicBool::new(true)));
     let (serves, body) = (is_up.clone(), body(&launch));
+    let game = launch.path("game");
+    let is_whole = move || installed(&game).is_ok_and(|it| it.is_some_and(|it| it.ready));
     let url = scripted(move |path, caller| match serves.load(Ordering::SeqCst) {
         true if path == "/release" => reply(caller, 200, &manifest),
         true => reply(caller, 404, b""),
         false if path.ends_with(".statement") && body != b"<html>" => reply(caller, 404, b""),
-        false => reply(caller, status, &body),
+        false => {
+            while is_late && !is_whole() {
+                std::thread::sleep(std::time::Duration::from_millis(100));
+            }
+            reply(caller, status, &body)
+        }
     });
     let pin = files::read_manifest(&launch.path(MANIFEST)).unwrap().publisher();
     let line = |name: &str| {

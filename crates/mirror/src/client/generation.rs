@@ -14,7 +14,7 @@ use super::request::Request;
 use crate::body::STALL;
 use crate::ranges::{self, Piece};
 use crate::retry::Backoff;
-use crate::{FetchError, Mirror, Throttle};
+use crate::{FetchError, Mirror, Throttle, way};
 
 /// A generation may hold thousands of small files, and each costs a round trip.
 const PIECES_AT_ONCE: usize = 4;
@@ -107,7 +107,13 @@ async fn insist(
             false => (None, Some(progress.turn.read().await)),
         };
         let done_before = done;
-        let Err(error) = reader.fill(&piece, place, &mut done, was_cut).await else { break };
+        let fill = reader.fill(&piece, place, &mut done, was_cut);
+        let filled = match failing_since.is_some() || reader.mirror.fit(|fit| fit.has_just_failed())
+        {
+            true => way::go_first(&piece.url, fill).await,
+            false => fill.await,
+        };
+        let Err(error) = filled else { break };
         drop(turn);
         was_cut = done == done_before
             && matches!(error, FetchError::Truncated | FetchError::Unreachable(_));

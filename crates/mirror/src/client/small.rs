@@ -13,7 +13,7 @@ use crate::body::{Body, STALL, TRICKLE_BYTES};
 use crate::caches::{Caches, Doubt};
 use crate::retry::Backoff;
 use crate::throttle::{Prepaid, SMALL_ANSWER};
-use crate::{FetchError, Miss, Throttle};
+use crate::{FetchError, Miss, Throttle, way};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 
@@ -201,6 +201,7 @@ impl Download<'_> {
     }
 
     async fn complete(&mut self, client: &Client, url: &Url) -> Result<(), FetchError> {
+        let _way = way::share(url).await;
         if self.wanted.len_max == 0 {
             self.request.url = client.send(&self.request, self.throttle.buffer()).await?.url;
             return Ok(());
