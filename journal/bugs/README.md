@@ -644,6 +644,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [A player whose upload budget was spent exited with bad blocks unjudged](a-witness-with-no-budget-left-at-once.md) | new |
 | S2 | [A player without UDP cannot use a seeder in a cloud](a-player-without-udp-cannot-use-a-cloud-seeder.md) | new |
 | S2 | [A player without UDP never links over a long round trip](tcp-never-links-over-a-long-round-trip.md) | new |
+| S2 | [A player's own lookups kept it from a mirror that allows one connection](a-players-own-lookups-kept-it-from-a-mirror.md) | new |
 | S2 | [A polluter went free if the player that had its bad block was restarted](a-restart-freed-a-polluter.md) | new |
 | S2 | [A polluter went free if the seeder that had its bad block was restarted](a-fetching-seeder-forgot-its-polluter.md) | new |
 | S2 | [A power cut during a seeder's repair left it needing `--repair`](a-power-cut-emptied-a-repairs-record.md) | new |
@@ -1139,6 +1140,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [An origin with a new key reported that a release had ended](a-new-origin-key-reports-an-ended-release.md) | new |
 | S3 | [An update failed between the steps of a revocation](an-update-failed-between-the-steps-of-a-revocation.md) | new |
 | S3 | [An update said `saved` and then failed, and `saved` left bytes out](an-update-failed-after-saved.md) | new |
+| S3 | [An update that had finished its game failed, if its URL was slow to fail](an-update-that-had-finished-its-game-failed.md) | new |
 | S3 | [An update that has a mirror did not say that the origins speak another version](an-update-with-a-mirror-hides-another-version.md) | new |
 | S3 | [An update that was aimed at the wrong folder left its pin there](the-wrong-folder-got-a-pin.md) | new |
 | S3 | [An update that was stopped while it asked about a withdrawal began to rewrite the game](a-stop-while-asking-began-a-rewrite.md) | new |
