@@ -120,7 +120,7 @@ class Share:
             ("player in outage", lambda: self.update("in-outage", ["1.0", "1.1"])),
             ("return", lambda: self.count_links("at its end")),
             ("settled", lambda: self.count_links("a minute after it")),
-            ("cheat", lambda: self.index == 0 and self.update(CHEAT, [])),
+            ("cheat", lambda: self.update(CHEAT, []) if self.index == 0 else None),
             ("late player", lambda: self.update("late", ["1.1"])),
             ("end", lambda: self.count_links("with the hotfix too")),
         ]:
