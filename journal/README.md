@@ -121,6 +121,8 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [20,000 players, and a launch at its real proportions](twenty-thousand.md)
 - [The stampede again, and 50,000 real peers](fifty-thousand.md)
 - [2,500 and 50,000 real players on a slower clock](fifty-thousand-on-a-slower-clock.md)
+- [8,000 real seeders](eight-thousand-seeders.md)
+- [50,000 players on the studio's path](the-studios-path-at-scale.md)
 - [A restarted seeder's proofs](a-restarted-seeders-proofs.md)
 - [A region that fails](a-region-that-fails.md)
 - [The pace and a million players, in the flow model](a-million-in-the-model.md)
