@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use patchswarm_attack::{Attacker, FolderCoven, Plot};
 use patchswarm_cli::GetArgs;
-use patchswarm_runtime::{Options, Peer, files, peer_key};
+use patchswarm_runtime::{Error, Options, Peer, files, peer_key};
 use patchswarm_scenario::AttackKind;
 use patchswarm_slower::monotonic;
 use patchswarm_trust::Ticket;
@@ -78,6 +78,8 @@ struct Process {
 /// How one identity's time ended.
 enum Life {
     Expelled,
+    /// Its channel has gone on to another release before it had saved.
+    Superseded,
     Over,
 }
 
@@ -94,14 +96,10 @@ impl AttackerArgs {
     }
 
     async fn attack(self) -> Result<()> {
-        let mut options = Options { stop_on_signals: false, ..self.get.options()? };
+        let (mut options, patch) = self.load()?;
         let admission = files::read_key(&self.admission_key)?;
         let mut process = Process {
-            patch: Arc::new(TruePatch {
-                file: File::open(&self.patch).context("cannot open --patch")?,
-                path: self.patch.clone(),
-                manifest: options.manifest.clone(),
-            }),
+            patch,
             coven: Arc::new(FolderCoven::join(&self.coven).context("cannot use --coven")?),
             deeds: Deeds::resume(options.record.as_deref()),
             terminate: signal(SignalKind::terminate())?,
@@ -119,10 +117,22 @@ impl AttackerArgs {
             process.deeds.write()?;
             match life? {
                 Life::Over => return Ok(()),
-                Life::Expelled => fs::remove_file(options.state.join("identity.key"))?,
+                Life::Superseded => (options, process.patch) = process.args.load()?,
+                Life::Expelled => {
+                    fs::remove_file(options.state.join("identity.key"))?;
+                    process.deeds.add("rejoin: new identity", 1);
+                }
             }
-            process.deeds.add("rejoin: new identity", 1);
         }
+    }
+
+    /// Reads the manifest, which a channel may have changed since the last time.
+    fn load(&self) -> Result<(Options, Arc<TruePatch>)> {
+        let options = Options { stop_on_signals: false, ..self.get.options()? };
+        let file = File::open(&self.patch).context("cannot open --patch")?;
+        let patch =
+            TruePatch { file, path: self.patch.clone(), manifest: options.manifest.clone() };
+        Ok((options, Arc::new(patch)))
     }
 }
 
@@ -144,8 +154,10 @@ impl Process {
             }
         };
         peer.controls().stop();
-        peer.wait()?;
-        Ok(life)
+        match peer.wait() {
+            Err(Error::Superseded(_)) => Ok(Life::Superseded),
+            ended => Ok(ended.map(|_| life)?),
+        }
     }
 
     fn start(&self, options: Options, expelled: Arc<AtomicBool>) -> Result<Peer> {

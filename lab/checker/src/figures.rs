@@ -63,10 +63,20 @@ pub struct Injector {
     pub attack: Option<AttackKind>,
     /// When an honest peer first received a bad block from it.
     pub injected_s: f64,
+    /// Which peer that was.
+    pub injected_into: Option<String>,
     /// When such a block first failed a check.
     pub first_failed_check_s: Option<f64>,
+    /// At which peer.
+    pub first_failed_check_by: Option<String>,
+    /// When the first honest peer shut it out.
+    pub first_shut_out_s: Option<f64>,
+    /// Which peer that was.
+    pub first_shut_out_by: Option<String>,
     /// When the first honest peer expelled it.
     pub first_proof_s: Option<f64>,
+    /// When an origin first signed its word against it.
+    pub first_listed_s: Option<f64>,
     /// When the last one shut it out, late arrivals included.
     pub last_peer_s: Option<f64>,
     /// The longest that a linked peer took.

@@ -31,6 +31,8 @@ pub(crate) struct Life {
     pub(crate) erasures: Vec<Span>,
     /// When the harness made its data rot.
     pub(crate) rots: Vec<Time>,
+    /// When the service's ticket reached its disk.
+    pub(crate) got_ticket: Option<Time>,
     /// Whose address the harness gave it, and when.
     pub(crate) contacts: Vec<(Time, PeerIndex)>,
     /// The calls and questions about culprits in its part of the timeline.
@@ -85,6 +87,7 @@ impl Life {
                 Event::Contact { given } => life.contacts.push((time, given)),
                 Event::Called { key, callee } => life.challenge(time, key, Some(callee)),
                 Event::AskedForProof { culprit } => life.challenge(time, culprit, None),
+                Event::GotTicket => life.got_ticket = Some(time),
                 Event::Rot { .. } => life.rots.push(time),
                 Event::Flooded { from_us, until_us } => {
                     floods.push(Span::new(since(release_us, from_us), since(release_us, until_us)));

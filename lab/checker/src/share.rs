@@ -95,6 +95,11 @@ pub fn check_shares(
     if shares.values().any(|share| slower(share) != factor) {
         return Err(unfit("their machines were not all given the same --slower"));
     }
+    if shares.values().any(|share| share.summary.ledger_times != shares[&0].summary.ledger_times) {
+        return Err(unfit(
+            "some machine did not hear of every hotfix; let all run until the push has ended",
+        ));
+    }
     let corrected = fleet.map(|fleet| fleet.clone().slowed(factor.unwrap_or(1)));
     let (drawn, fleet) =
         (Plan::draw(&launch.scenario), corrected.as_ref().unwrap_or(&launch.fleet));

@@ -45,6 +45,9 @@ pub struct Scenario {
     /// Whether the patch is a game's release on a channel, which servers and players follow. A hotfix implies it.
     #[serde(default)]
     pub channel: bool,
+    /// Whether origins run the studio's service, at which seeders enrol and players log in. It implies a channel and a list of seeders.
+    #[serde(default)]
+    pub service: bool,
     /// Who takes part.
     #[serde(rename = "group")]
     pub groups: Vec<Group>,

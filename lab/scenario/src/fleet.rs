@@ -7,7 +7,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::timeline::Machine;
-use crate::{Action, Cut, Link, PeerIndex, Plan, ScenarioError, Step, Stop, micros};
+use crate::{Action, Cut, Link, PeerIndex, Plan, Role, ScenarioError, Step, Stop, micros};
 
 /// A fleet file; `lab/README.md` explains each key. A machine's number is its place in `hosts`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -63,12 +63,14 @@ impl Fleet {
 
     /// The machine of each peer. They are dealt out in turn, so each machine has its part of every
     /// group. A group whose site the fleet names is dealt to that site's machines alone.
+    ///
+    /// On a channel, origins and mirrors share the store's folder, so all go where the first origin does.
     pub fn place(&self, plan: &Plan) -> Vec<usize> {
         let everywhere = self.shared(0..self.hosts.len());
         let sites: BTreeMap<_, _> =
             self.sites.iter().map(|(site, all)| (site, self.shared(all.iter().copied()))).collect();
         let mut dealt = BTreeMap::<&[usize], usize>::new();
-        let deal = |peer: &crate::Peer| {
+        let mut deal = |peer: &crate::Peer| {
             if let Some(&machine) = self.alone.get(&peer.name) {
                 return machine;
             }
@@ -77,7 +79,12 @@ impl Fleet {
             *turn += 1;
             machines[(*turn - 1) % machines.len()]
         };
-        plan.peers.iter().map(deal).collect()
+        let studio = plan.origins().next().filter(|_| plan.channel).map(|it| deal(&plan.peers[it]));
+        let place = |peer: &crate::Peer| match (peer.role, studio) {
+            (Role::Origin | Role::Mirror, Some(studio)) => studio,
+            _ => deal(peer),
+        };
+        plan.peers.iter().map(place).collect()
     }
 
     /// Those of `machines` that no peer has to itself.

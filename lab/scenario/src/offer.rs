@@ -111,7 +111,7 @@ impl Scenario {
     }
 
     pub(crate) fn has_channel(&self) -> bool {
-        self.channel || !self.hotfixes.is_empty()
+        self.channel || self.service || !self.hotfixes.is_empty()
     }
 }
 

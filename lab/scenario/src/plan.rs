@@ -63,6 +63,9 @@ pub struct Plan {
     /// See [`Scenario::channel`]. It is set whenever there is a hotfix.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub channel: bool,
+    /// See [`Scenario::service`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub service: bool,
     /// As in the scenario; see [`Plan::offers`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hotfixes: Vec<Hotfix>,

@@ -121,6 +121,8 @@ pub enum Event {
         /// The neighbour's key.
         to: Bytes32,
     },
+    /// The service's ticket reached its disk.
+    GotTicket,
     /// It said that its ticket does not do for a release.
     NeededTicket,
     /// Something that bears on a withdrawal. The test bed sees only receipts.
@@ -242,6 +244,21 @@ pub struct Machine {
     pub cpu_mean: f64,
     /// The same in the busiest second.
     pub cpu_peak: f64,
+    /// The same in each second, in percent.
+    #[serde(default)]
+    pub cpu_percents: Vec<u8>,
+    /// The share of the cores' time that a virtual machine's host took. It counts as busy above.
+    #[serde(default)]
+    pub stolen_mean: f64,
+    /// The same in the worst second.
+    #[serde(default)]
+    pub stolen_peak: f64,
+    /// The processor time of the harness itself, with its delay lines and its trunk.
+    #[serde(default)]
+    pub harness_cpu_us: u64,
+    /// That of the web mirrors.
+    #[serde(default)]
+    pub mirror_cpu_us: u64,
     /// The seconds in which some task waited for a disk, where the kernel counts them.
     #[serde(default)]
     pub disk_wait_s: Option<f64>,

@@ -217,9 +217,9 @@ impl<'a> Launch<'a> {
             self.note_job(done)?;
         }
         // A rot may have been waiting for a report, or for an output to be taken back.
-        (0..self.slots.len()).try_for_each(|peer| self.advance(peer))?;
+        self.stage.peers_here().try_for_each(|peer| self.advance(peer))?;
         let now_us = sys::now_us();
-        for slot in self.slots.iter().filter(|slot| slot.kill_at_us.is_some_and(|t| t <= now_us)) {
+        for slot in self.slots_here().filter(|slot| slot.kill_at_us.is_some_and(|t| t <= now_us)) {
             slot.signal(Signal::KILL);
         }
         if let Some(vigil) = &mut self.vigil
@@ -232,6 +232,10 @@ impl<'a> Launch<'a> {
         self.cpu.tick(now_us)?;
         self.display.tick(now_us, self.cpu.now);
         Ok(())
+    }
+
+    fn slots_here(&self) -> impl Iterator<Item = &Slot> {
+        self.stage.peers_here().map(|peer| &self.slots[peer])
     }
 
     fn hear(&mut self, peer: PeerIndex) -> Result<()> {

@@ -5,6 +5,8 @@
 //! [`run_share`] does the same for one machine of several.
 //! `lab/README.md` says how each key and fault of a scenario is imposed.
 
+mod accounts;
+mod bulletin;
 mod clock;
 mod disk;
 mod display;
@@ -101,7 +103,7 @@ pub fn run(plan: &Plan, programs: &Programs, options: &Options) -> Result<WorkFo
     let mirrors = mirrors::Mirrors::start(plan, &folder, &*stage.network)?;
     let _time_servers = time_servers::TimeServers::start(plan, &folder, &*stage.network)?;
     let (mut timeline, interrupted) = Launch::new(&stage)?.run()?;
-    timeline.mirror_bytes = mirrors.sent_bytes().context("cannot read the mirrors' logs")?;
+    mirrors.end(&mut timeline)?;
     folder.save(plan, &timeline).context("cannot write the timeline")?;
     ensure!(!interrupted, "the run was interrupted");
     Ok(folder)

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use patchswarm_scenario::{AttackKind, Patch, Peer, Plan, RunFolder};
+use patchswarm_scenario::{AttackKind, Patch, Peer, Plan, RunFolder, Timeline};
 
 use crate::net::Network;
 use crate::studio::Studio;
@@ -22,6 +22,10 @@ const START_MAX: Duration = Duration::from_secs(30);
 
 /// Bytes a second from a mirror that withholds.
 const TRICKLE: u32 = 200;
+
+/// How many connections a mirror has room for.
+const CONNECTIONS_MIN: usize = 16_384;
+const CONNECTIONS_OF_A_PEER: usize = 4;
 
 /// Running mirrors, which end when this is dropped.
 pub struct Mirrors {
@@ -40,7 +44,9 @@ impl Mirrors {
     /// Returns once they all listen.
     pub fn start(plan: &Plan, folder: &RunFolder, network: &dyn Network) -> Result<Self> {
         let mut mirrors = Self { children: Vec::new(), logs: Vec::new() };
-        for (host, mirror) in (plan.peers.len()..).zip(&plan.mirrors) {
+        for (host, mirror) in
+            (plan.peers.len()..).zip(&plan.mirrors).filter(|&(host, _)| network.is_here(host))
+        {
             let home = std::path::absolute(folder.root().join("mirrors").join(&mirror.name))?;
             fs::create_dir_all(&home)?;
             let address = network.listen_address(host);
@@ -76,6 +82,17 @@ impl Mirrors {
             |log: String| log.lines().filter_map(|line| line.parse::<u64>().ok()).sum::<u64>();
         self.logs.iter().map(|log| fs::read_to_string(log).map(sum)).sum()
     }
+
+    /// Stops them, and adds to the timeline what they have sent and used.
+    pub(crate) fn end(mut self, timeline: &mut Timeline) -> Result<()> {
+        timeline.mirror_bytes = self.sent_bytes().context("cannot read the mirrors' logs")?;
+        while let Some(mut child) = self.children.pop() {
+            child.kill()?;
+            let cpu_us = sys::reap(rustix::process::Pid::from_child(&child))?.cpu_us;
+            timeline.machine.iter_mut().for_each(|it| it.mirror_cpu_us += cpu_us);
+        }
+        Ok(())
+    }
 }
 
 impl Drop for Mirrors {
@@ -104,10 +121,11 @@ fn furnish(
     let limit = if attack == Some(AttackKind::Withhold) { TRICKLE } else { 0 };
     let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
     let temporary = temporary.map(|kind| format!("{kind}_temp_path temporary;")).concat();
+    let connections = CONNECTIONS_MIN.max(plan.peers.len() * CONNECTIONS_OF_A_PEER);
     // Without a master process, it does not change its user, and ends with the one signal.
     let config = format!(
         "daemon off; master_process off; pid nginx.pid; user root;
-         events {{ worker_connections 16384; }}
+         events {{ worker_connections {connections}; }}
          http {{
              {temporary} log_format sent '$bytes_sent'; access_log access.log sent; sendfile on;
              server {{ listen {listen} backlog=4096; root {root:?}; limit_rate {limit}; }}

@@ -97,6 +97,12 @@ pub trait Network: Send + Sync {
     /// Where others find `peer`, unless a NAT is in the way.
     fn public_address(&self, peer: PeerIndex) -> SocketAddrV4;
 
+    /// Where an origin's service listens, on TCP.
+    fn service_address(&self, origin: PeerIndex) -> SocketAddrV4 {
+        let address = self.public_address(origin);
+        SocketAddrV4::new(*address.ip(), address.port() + 1)
+    }
+
     /// Makes `command` run on `peer`'s machine.
     fn place(&self, peer: PeerIndex, command: &mut Command);
 

@@ -1,8 +1,9 @@
 //! One machine's share of a launch that spans a fleet.
 //!
-//! Machines tell each other nothing but the time. All else follows from the seed.
+//! Machines tell each other nothing but the time, and what a studio has pushed. All else follows from the seed.
 
 use std::fs::{self, File};
+use std::net::SocketAddrV4;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use patchswarm_scenario::{Fleet, Plan, RunFolder};
 
 use crate::launch::Launch;
+use crate::mirrors::Mirrors;
 use crate::net::{Hosts, KernelNet, Mode, Network, machines_of};
 use crate::stage::{self, Stage};
 use crate::vigil::{CommonTime, Journal, Vigil};
@@ -54,25 +56,35 @@ pub fn run_share(plan: &Plan, programs: &Programs, share: &Share) -> Result<RunF
     if let Some(name) = share.fleet.stranger(plan) {
         bail!("the fleet file gives a machine to \"{name}\", and the scenario has no such peer");
     }
-    let imposed = &share.fleet.to_impose(plan);
+    ensure!(
+        plan.mirrors.is_empty() || plan.channel,
+        "on several machines, only a launch on a channel can have a mirror"
+    );
+    ensure!(
+        !plan.channel || matches!(share.begin, Begin::At(_)),
+        "a launch on a channel cannot be resumed"
+    );
+    let imposed = &share.fleet.to_impose(plan).hosts();
+    let placed = share.fleet.place(imposed);
     let network: Arc<dyn Network> = match share.net {
         Mode::Loopback => Arc::new(Hosts::build(imposed, &share.fleet, &machines, own)?),
-        Mode::Kernel => {
-            Arc::new(KernelNet::build_share(imposed, &machines, &share.fleet.place(plan), own)?)
-        }
+        Mode::Kernel => Arc::new(KernelNet::build_share(imposed, &machines, &placed, own)?),
     };
     let plan = &share.fleet.declare(plan);
     let disks = share.disks.as_ref().unwrap_or(&share.keep);
     let folder = RunFolder::new(&share.keep).with_disks(disks);
-    ensure!(plan.mirrors.is_empty(), "a launch on several machines can have no mirror");
     let stage = Stage::new(plan, programs, folder.clone(), network.clone());
 
+    let mut mirrors = None;
     let (journal, past, time) = match share.begin {
         Begin::At(start) => {
             work_folder::make_empty(&share.keep)?;
             work_folder::make_empty(disks)?;
             work_folder::check_room(disks, stage::disk_needed(plan, &*network))?;
-            stage.set().context("cannot set up the run")?;
+            // The last of the hosts is the studio's web server.
+            set(&stage, machines[placed[placed.len() - 1]], start)
+                .context("cannot set up the run")?;
+            mirrors = Some(Mirrors::start(plan, &folder, &*network)?);
             // What the harness furnished must not be what a power cut takes.
             rustix::fs::syncfs(File::open(disks)?)?;
             let time = CommonTime::agree(&machines, own, start)?;
@@ -94,7 +106,19 @@ pub fn run_share(plan: &Plan, programs: &Programs, share: &Share) -> Result<RunF
     eprintln!("machine {} of {} runs {peers} peers", share.machine, machines.len());
     let _time_servers = crate::time_servers::TimeServers::start(plan, &folder, &*network)?;
     let vigil = Vigil::new(journal, time, &past);
-    let (timeline, _) = Launch::of_share(&stage, vigil, past)?.run()?;
+    let (mut timeline, _) = Launch::of_share(&stage, vigil, past)?.run()?;
+    mirrors.map_or(Ok(()), |it| it.end(&mut timeline))?;
     folder.save(plan, &timeline).context("cannot write the timeline")?;
     Ok(folder)
+}
+
+/// A game on a channel is published on one machine, from which the others copy it.
+fn set(stage: &Stage, publisher: SocketAddrV4, start: Duration) -> Result<()> {
+    match &stage.studio {
+        Some(studio) if studio.is_here() => {
+            stage.set().and_then(|()| studio.bulletin.serve(publisher))
+        }
+        Some(studio) => studio.bulletin.follow(publisher, start).and_then(|()| stage.set()),
+        None => stage.set(),
+    }
 }

@@ -18,12 +18,13 @@ use patchswarm_trust::{
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-use crate::Programs;
+use crate::accounts::Accounts;
 use crate::clock::Clock;
-use crate::disk::{Disk, IDENTITY_FILE};
+use crate::disk::{Disk, IDENTITY_FILE, unless_missing};
 use crate::install::{self, Versions};
 use crate::net::Network;
 use crate::studio::{self, Studio};
+use crate::{Programs, sys};
 
 /// Room for one peer's record, log and state, beside a share of the patch's size.
 const NOTES_BYTES: u64 = 2 << 20;
@@ -41,6 +42,8 @@ pub(crate) struct Stage<'a> {
     pub(crate) versions: Option<Versions>,
     /// Present in a launch on a channel.
     pub(crate) studio: Option<Studio>,
+    /// The peers that run on this machine. A fleet's plan has a hundred times as many.
+    here: Vec<PeerIndex>,
     identities: Vec<Identity>,
     publisher: Identity,
     admission: Identity,
@@ -80,6 +83,7 @@ impl<'a> Stage<'a> {
             shifted,
             rots: struck(plan, |action| matches!(action, Action::Rot(..))),
             stranded: (0..plan.peers.len()).map(stranded).collect(),
+            here: (0..plan.peers.len()).filter(|&peer| network.is_here(peer)).collect(),
             network,
             publisher,
             admission,
@@ -89,7 +93,12 @@ impl<'a> Stage<'a> {
 
     /// Writes all that this machine's peers need.
     pub(crate) fn set(&self) -> Result<()> {
-        let manifest = self.publish(&self.publisher, self.admission.id())?;
+        let manifest = match &self.studio {
+            Some(studio) if !studio.is_here() => {
+                Manifest::from_bytes(&fs::read(self.folder.manifest())?)?
+            }
+            _ => self.publish(&self.publisher, self.admission.id())?,
+        };
         fs::write(self.folder.manifest(), manifest.to_bytes())?;
         self.list_seeders()?;
         fs::write(self.admission_key(), self.admission.to_text())?;
@@ -106,7 +115,13 @@ impl<'a> Stage<'a> {
 
     /// The peers that run on this machine.
     pub(crate) fn peers_here(&self) -> impl Iterator<Item = PeerIndex> {
-        (0..self.plan.peers.len()).filter(|&peer| self.network.is_here(peer))
+        self.here.iter().copied()
+    }
+
+    /// When the service's ticket reached a player's disk, if it has.
+    pub(crate) fn ticket_came_us(&self, peer: PeerIndex) -> io::Result<Option<u64>> {
+        let ticket = self.folder.state(&self.plan.peers[peer]).join("ticket");
+        Ok(unless_missing(sys::written_us(&ticket))?.filter(|_| self.plan.service))
     }
 
     /// What faults can do to `peer`'s files.
@@ -147,7 +162,7 @@ impl<'a> Stage<'a> {
             address: self.network.public_address(peer).into(),
         };
         let list = SeederList::sign(self.plan.listed_seeders(listed), &self.publisher)?;
-        if list.count() > 0 {
+        if list.count() > 0 && !self.plan.service {
             let mut path = self.folder.manifest().into_os_string();
             path.push(SeederList::SUFFIX);
             fs::write(path, list.to_bytes())?;
@@ -205,7 +220,10 @@ impl<'a> Stage<'a> {
         fs::create_dir_all(self.folder.peer(planned))?;
         fs::create_dir_all(self.folder.state(planned))?;
         fs::write(self.identity_file(peer), identity.to_text())?;
-        fs::write(self.file(peer, "ticket"), ticket.to_string())?;
+        match self.accounts_for(peer) {
+            Some(accounts) => fs::write(self.file(peer, "login"), accounts.token(&planned.name)?)?,
+            None => fs::write(self.file(peer, "ticket"), ticket.to_string())?,
+        }
         if let Some(studio) = self.studio.as_ref().filter(|_| is_source(planned)) {
             studio.stock(&self.source(peer))?;
         } else if is_source(planned) && self.rots[peer] {
@@ -225,11 +243,20 @@ impl<'a> Stage<'a> {
     /// The file that an origin or seeder serves. All share one, unless it is to rot. On a channel each has a store.
     fn source(&self, peer: PeerIndex) -> PathBuf {
         match (self.rots[peer], self.plan.is_update()) {
+            // `serve` keeps its peer's state in a folder of that name beside its releases.
+            _ if self.plan.service => self.folder.state(&self.plan.peers[peer]).with_file_name(""),
             _ if self.plan.channel => self.file(peer, "store"),
             (true, _) => self.file(peer, "patch.bin"),
             (false, true) => install::public_folder(&self.folder),
             (false, false) => self.folder.patch(),
         }
+    }
+
+    /// Present if `peer` deals with the service. A hostile seeder cannot enrol, and has its ticket from the lab.
+    fn accounts_for(&self, peer: PeerIndex) -> Option<&Accounts> {
+        let planned = &self.plan.peers[peer];
+        let accounts = self.studio.as_ref()?.accounts.as_ref();
+        accounts.filter(|_| planned.role == Role::Player || planned.honest())
     }
 
     /// The folder with the objects of a release, or of them all.

@@ -5,12 +5,15 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use patchswarm_scenario::{PeerIndex, Plan, Release, RunFolder, Turn};
 use patchswarm_trust::{GameGrant, Identity, Ledger, Manifest, PatchId, PeerId, Terms, Ticket};
 
+use crate::accounts::Accounts;
+use crate::bulletin::Bulletin;
 use crate::install::{link_files, write_build};
 use crate::net::Network;
 use crate::sys;
@@ -24,6 +27,9 @@ const STORE_MARK: &str = "patchswarm-store";
 /// A command has changed the store, but some origin has not confirmed that.
 const PENDING: i32 = 7;
 
+/// How often the store is looked at while a command runs.
+const COLLECT_EVERY: Duration = Duration::from_millis(50);
+
 #[derive(Clone)]
 pub(crate) struct Studio {
     folder: RunFolder,
@@ -33,6 +39,9 @@ pub(crate) struct Studio {
     host: PeerIndex,
     /// What every push is told.
     terms: [String; 2],
+    /// Present if the origins run the service.
+    pub(crate) accounts: Option<Accounts>,
+    pub(crate) bulletin: Bulletin,
 }
 
 /// How a [`Turn`] went.
@@ -60,12 +69,23 @@ impl Studio {
             network,
             host: plan.peers.len(),
             terms,
+            accounts: plan.service.then(|| Accounts::in_folder(&folder.root().join("keys"))),
+            bulletin: Bulletin::new(folder.root()),
         }
     }
 
     /// What the launch's mirror serves.
     pub(crate) fn store(folder: &RunFolder) -> PathBuf {
         folder.root().join("store")
+    }
+
+    /// Whether this machine has the store, and runs the commands.
+    pub(crate) fn is_here(&self) -> bool {
+        self.network.is_here(self.host)
+    }
+
+    pub(crate) fn service_url(&self, origin: PeerIndex) -> String {
+        format!("https://{}", self.network.service_address(origin))
     }
 
     pub(crate) fn channel_url(&self) -> String {
@@ -80,10 +100,22 @@ impl Studio {
         let origins = terms.origins.iter().map(|it| format!("--origin={}", it.address));
         let mut init =
             self.command(["init", "--store=store", "--product=lab", "--url", &self.url()]);
+        if let Some(accounts) = &self.accounts {
+            init.args(
+                accounts.create(plan.origins().map(|it| *self.network.service_address(it).ip()))?,
+            );
+            init.args(plan.origins().map(|it| format!("--service={}", self.service_url(it))));
+            init.arg("--records=records");
+        }
         run(init.args(origins))?;
+        self.accounts
+            .iter()
+            .flat_map(Accounts::shared_files)
+            .try_for_each(|it| self.bulletin.post_file(&it))?;
         // Nothing runs yet, so the calls to the origins fail at once.
         run(&mut self.push(0))?;
-        self.collect(0)
+        self.collect()?;
+        Ok(Manifest::from_bytes(&fs::read(self.folder.manifest())?)?)
     }
 
     /// Runs the command for this turn, and returns when it has ended.
@@ -99,11 +131,16 @@ impl Studio {
         if let Turn::Rollout(percent) = turn {
             command.arg(format!("--percent={percent}"));
         }
-        let is_confirmed = run(&mut command)?;
-        let written = fs::metadata(Self::store(&self.folder).join(CHANNEL_FILE))?.modified()?;
-        let age = SystemTime::now().duration_since(written).unwrap_or_default();
-        let at_us = sys::now_us() - age.as_micros() as u64;
-        self.collect(release)?;
+        let running = thread::spawn(move || run(&mut command));
+        // A release is in the ledger before its channel names it, so every attacker has it in time.
+        while !running.is_finished() {
+            self.collect()?;
+            thread::sleep(COLLECT_EVERY);
+        }
+        let is_confirmed =
+            running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        self.collect()?;
+        let at_us = sys::written_us(&Self::store(&self.folder).join(CHANNEL_FILE))?;
         Ok(Taken { at_us, is_confirmed })
     }
 
@@ -128,28 +165,42 @@ impl Studio {
         command
     }
 
-    /// Puts the manifests that a push has just written, and their objects, where the checker and the attackers look.
-    fn collect(&self, release: Release) -> Result<Manifest> {
-        let store = Self::store(&self.folder);
-        let stored =
-            |id: PatchId| store.join(format!("releases/{:.16}/release.manifest", id.to_string()));
-        let ledger = Ledger::from_bytes(&fs::read(store.join("ledger"))?)?;
-        let path = self.folder.manifest_of(release);
-        if !path.exists() {
-            let entry = ledger.releases().find(|(_, it)| it.version == release.to_string());
-            fs::copy(stored(entry.context("the ledger lacks the release")?.0), &path)?;
-        }
-        for (_, entry) in ledger.releases() {
+    /// Puts the manifests that are new in the ledger where the checker and the attackers look.
+    fn collect(&self) -> Result<()> {
+        let ledger = Ledger::from_bytes(&fs::read(Self::store(&self.folder).join("ledger"))?)?;
+        for (id, entry) in ledger.releases() {
+            let Ok(release) = entry.version.parse() else { continue };
+            self.keep(id, &self.folder.manifest_of(release))?;
             for way in entry.ways_back() {
-                let folder = self.folder.ways_back_to(entry.version.parse()?);
+                let folder = self.folder.ways_back_to(release);
                 fs::create_dir_all(&folder)?;
-                fs::copy(stored(way.manifest), folder.join(way.manifest.to_string()))?;
+                self.keep(way.manifest, &folder.join(way.manifest.to_string()))?;
             }
         }
-        for push in fs::read_dir(store.join("objects"))? {
-            link_objects(&push?.path(), &self.folder.objects())?;
+        Ok(())
+    }
+
+    /// Copies a manifest of the store to `path`, after its objects, and posts all that is new.
+    fn keep(&self, id: PatchId, path: &Path) -> Result<()> {
+        if path.exists() {
+            return Ok(());
         }
-        Ok(Manifest::from_bytes(&fs::read(path)?)?)
+        let store = Self::store(&self.folder);
+        let bytes =
+            fs::read(store.join(format!("releases/{:.16}/release.manifest", id.to_string())))?;
+        let pushes = fs::read_dir(store.join("objects"))?.collect::<io::Result<Vec<_>>>()?;
+        for object in Manifest::from_bytes(&bytes)?.objects() {
+            let kept = self.folder.objects().join(object.path());
+            if !kept.exists() {
+                let stored =
+                    pushes.iter().map(|it| it.path().join(object.path())).find(|it| it.exists());
+                fs::create_dir_all(kept.parent().expect("it is in a folder"))?;
+                fs::hard_link(stored.context("the store lacks an object")?, &kept)?;
+                self.bulletin.post_file(&kept)?;
+            }
+        }
+        fs::write(path, bytes)?;
+        self.bulletin.post_file(path)
     }
 
     fn command<'a>(&self, args: impl IntoIterator<Item = &'a str>) -> Command {

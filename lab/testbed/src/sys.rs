@@ -6,6 +6,7 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::Path;
 use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -23,6 +24,13 @@ pub(crate) fn now_us() -> u64 {
 pub(crate) fn wall_lead_us() -> i64 {
     let monotonic_us = now_us() as i64;
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64 - monotonic_us
+}
+
+/// When a file was last written, on the clock of [`now_us`].
+pub(crate) fn written_us(file: &Path) -> io::Result<u64> {
+    let written = file.metadata()?.modified()?;
+    let age = SystemTime::now().duration_since(written).unwrap_or_default();
+    Ok(now_us().saturating_sub(age.as_micros() as u64))
 }
 
 /// Changes the calling thread's niceness, if that is allowed. It only sharpens

@@ -1,5 +1,6 @@
 //! The report in a few lines, for a terminal.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Formatter};
 
 use patchswarm_scenario::timeline::Machine;
@@ -23,6 +24,13 @@ impl fmt::Display for Report {
         self.write_disk(f)?;
         for violation in self.violations.iter().take(VIOLATIONS_SHOWN) {
             writeln!(f, "  BROKEN {violation}")?;
+        }
+        if self.violations.len() > VIOLATIONS_SHOWN {
+            let mut peers = BTreeMap::<_, usize>::new();
+            self.violations.iter().for_each(|it| *peers.entry(it.promise).or_default() += 1);
+            peers
+                .iter()
+                .try_for_each(|(it, count)| writeln!(f, "  BROKEN {it} by {count} peers in all"))?;
         }
         match self.violations.len() {
             0 => write!(f, "{}", self.excused()),
@@ -136,13 +144,14 @@ impl Report {
                 it.handshakes, it.nat_calls
             )?;
         }
-        if self.mirror_share > 0.0 {
-            writeln!(f, "  mirrors    {:.2}% of what players received", 100.0 * self.mirror_share)?;
+        if self.mirror_bytes > 0 {
+            let (percent, mb) = (100.0 * self.mirror_share, self.mirror_bytes as f64 / 1e6);
+            writeln!(f, "  mirrors    {percent:.2}% of what players received; {mb:.1} MB in all")?;
         }
         if let (Some(rss), Some(cpu)) = (self.peak_rss_mib, self.cpu_s_per_gb) {
             writeln!(f, "  cost       {rss:.0} MiB a player at most, {cpu:.1} CPU-s/GB")?;
         }
-        Ok(())
+        self.processor.iter().try_for_each(|it| writeln!(f, "  processor  {it}"))
     }
 
     fn write_disk(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -168,10 +177,11 @@ impl Report {
         writeln!(
             f,
             "  machines   {}; the busiest used {:.0}% of its CPU, the worst second {:.0}%; \
-             times within {:.1} ms",
+             its host took up to {:.0}%; times within {:.1} ms",
             machines.len(),
             most(|machine| machine.cpu_mean),
             most(|machine| machine.cpu_peak),
+            most(|machine| machine.stolen_mean),
             1e3 * self.time_error_s
         )?;
         let outages = || machines.iter().flat_map(|machine| &machine.outages);

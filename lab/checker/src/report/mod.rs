@@ -6,6 +6,7 @@ mod display;
 mod excused;
 mod moments;
 mod origins;
+mod processor;
 mod tally;
 mod time_spent;
 mod turns;
@@ -26,6 +27,7 @@ pub use excused::Excused;
 pub use moments::Moments;
 pub(crate) use moments::Theme;
 pub use origins::{Charged, OriginLoad, OriginTraffic, Received};
+pub use processor::Processor;
 pub use tally::Latecomers;
 pub use time_spent::{Phase, TimeSpent, Uplinks, Wait};
 pub use turns::{Channel, Turned};
@@ -37,7 +39,7 @@ use crate::swarm::{Swarm, clocks, expulsion, innocence, keys, offers, proofs, wi
 use crate::violation::Breaches;
 use crate::{Summary, Violation};
 
-/// Expulsions that are spelled out; a large launch has thousands.
+/// Expulsions that are spelled out, besides all that were late; a large launch has thousands.
 const WORST_EXPULSIONS: usize = 20;
 
 const MIB: f64 = (1 << 20) as f64;
@@ -73,6 +75,8 @@ pub struct Report {
     pub players_share: f64,
     /// The share that came from web mirrors, which neither the MAC nor the hash gate sees.
     pub mirror_share: f64,
+    /// All that they sent, with channels, manifests and lists of seeders.
+    pub mirror_bytes: u64,
     /// The share that came from origins, seeders and mirrors.
     pub studio_share: f64,
     /// The share that came from another site than the player's.
@@ -119,13 +123,16 @@ pub struct Report {
     pub peak_rss_mib: Option<f64>,
     /// Honest peers' CPU time for each GB that honest players saved.
     pub cpu_s_per_gb: Option<f64>,
+    /// Who used the processors.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub processor: Option<Processor>,
     /// The most that any honest peer held without a verdict.
     pub unchecked_peak_mib: f64,
     /// The least time by which a block that passed the MAC arrived ahead of its key.
     pub key_margin_min_s: Option<f64>,
     /// What became of honest peers' blocks.
     pub blocks: Blocks,
-    /// The slowest expulsions, stage by stage.
+    /// The slowest expulsions and all late ones, stage by stage.
     pub worst_expulsions: Vec<Injector>,
     /// How often the deadline for an expulsion did not apply.
     pub expulsion_excuses: Excuses,
@@ -181,7 +188,7 @@ impl Report {
         let time_error = Summary::time_error(summaries);
         swarm.judge_finishing(out);
         offers::judge(swarm, out);
-        let (mut injectors, expulsion_excuses) = expulsion::judge(swarm, out);
+        let (injectors, expulsion_excuses) = expulsion::judge(swarm, out);
         let expelled = injectors.iter().filter(|x| x.peers_expelled > 0 && x.peers_late == 0);
 
         let mut report = Self {
@@ -209,12 +216,15 @@ impl Report {
         };
         report.violations = breaches.into_violations(|peer| plan.peers[peer].name.clone());
         report.add_moments(swarm, &injectors);
-        injectors.truncate(WORST_EXPULSIONS);
-        report.worst_expulsions = injectors;
+        let is_shown = |(rank, it): &(_, Injector)| *rank < WORST_EXPULSIONS || it.peers_late > 0;
+        report.worst_expulsions =
+            injectors.into_iter().enumerate().filter(is_shown).map(|it| it.1).collect();
+        report.processor = Processor::of(swarm, &report.machines);
         report.add_waits(swarm, bound);
         report.add_costs(swarm);
         report.add_supply_shares(swarm);
-        report.bill = Bill::of(swarm, summaries.iter().map(|summary| summary.mirror_bytes).sum());
+        report.mirror_bytes = summaries.iter().map(|summary| summary.mirror_bytes).sum();
+        report.bill = Bill::of(swarm, report.mirror_bytes);
         report.studio_bill = report.bill.total();
         report
     }

@@ -6,7 +6,7 @@ use std::fmt::{self, Formatter};
 use patchswarm_scenario::{Bound, Peer, Role};
 use serde::Serialize;
 
-use super::share;
+use super::{Quantiles, share};
 use crate::spans::{Span, Time, seconds};
 use crate::summary::PeerSummary;
 use crate::swarm::Swarm;
@@ -27,6 +27,9 @@ pub struct TimeSpent {
     pub phases: Vec<Phase>,
     /// The mean wait of the first 90% to save, of the last 10%, of the last 1%, and of each group.
     pub waits: Vec<Wait>,
+    /// From arrival until the service's ticket was on disk, if players log in. It is a part of joining.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ticket_s: Option<Quantiles>,
     /// How full the uplinks of honest `players` and `servers` were.
     pub uplinks: BTreeMap<&'static str, Uplinks>,
 }
@@ -104,6 +107,10 @@ impl<'a> Player<'a> {
         self.times[PHASES.len() - 1]
     }
 
+    fn got_ticket(&self) -> Time {
+        self.summary.life.got_ticket.unwrap_or(self.saved()).clamp(self.times[0], self.saved())
+    }
+
     fn add_to(&self, wait: &mut Wait, weight: f64) {
         let [arrived, _, first_block, last_block, checked, saved] = self.times;
         let awake =
@@ -147,13 +154,19 @@ impl TimeSpent {
         let end = players.last()?.saved();
         let rank = |share: f64| (share * players.len() as f64).ceil() as usize;
 
-        let phase = |(stage, name)| {
-            let mut times: Vec<_> = players.iter().map(|player| player.times[stage]).collect();
+        let phase = |name, mut times: Vec<Time>| {
             times.sort_unstable();
             let [half_s, most_s, last_s] =
                 [0.5, TAIL_FROM, 1.0].map(|share| seconds(times[rank(share) - 1]));
             Phase { name, half_s, most_s, last_s }
         };
+        let stage = |(stage, name)| phase(name, players.iter().map(|it| it.times[stage]).collect());
+        let mut phases = Vec::from_iter(PHASES.into_iter().enumerate().map(stage));
+        let has_tickets = players.iter().any(|it| it.summary.life.got_ticket.is_some());
+        if has_tickets {
+            phases.insert(1, phase("ticket", players.iter().map(Player::got_ticket).collect()));
+        }
+        let ticket_waits = players.iter().map(|it| seconds(it.got_ticket() - it.times[0]));
         let (most, tail) = players.split_at(rank(TAIL_FROM));
         let last = &players[players.len() - rank(LAST)..];
         let cohorts = [("first 90%", most), ("last 10%", tail), ("last 1%", last)];
@@ -170,7 +183,8 @@ impl TimeSpent {
             |index: usize| Some(seconds(peers[index].arrive_us as Time) + bound.peers_s[index]?);
         Some(Self {
             limit_s: scored().filter_map(earliest_save).fold(0.0, f64::max),
-            phases: PHASES.into_iter().enumerate().map(phase).collect(),
+            phases,
+            ticket_s: has_tickets.then(|| Quantiles::of(ticket_waits)),
             waits: waits.collect(),
             uplinks: [("players", uplinks(true)), ("servers", uplinks(false))].into(),
         })
@@ -211,6 +225,12 @@ impl Uplinks {
 impl fmt::Display for TimeSpent {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "The lines allow the last save at {:.1} s.", self.limit_s)?;
+        if let Some(Quantiles { p50, p99, max }) = self.ticket_s {
+            writeln!(
+                f,
+                "A ticket took {p50:.2} s, {p99:.2} for the slowest 1%, and at most {max:.2}."
+            )?;
+        }
         let phases = self.phases.iter().map(|it| (it.name, [it.half_s, it.most_s, it.last_s]));
         write_table(f, "seconds from release", ["half", "90%", "last"], phases)?;
         let waits = self.waits.iter().take(WAITS_SHOWN).map(|wait| {

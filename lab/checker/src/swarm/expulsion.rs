@@ -19,7 +19,7 @@ use super::{CULPRITS_PER_TASK, Swarm, judge_each};
 use crate::Promise;
 use crate::figures::{Excuses, Injector, LatePair};
 use crate::spans::{DAWN, NEVER, Span, Spans, Time, seconds};
-use crate::summary::{Expulsion, Injection, Name, PeerSummary};
+use crate::summary::{Deed, Expulsion, Injection, Name, PeerSummary};
 use crate::violation::Breaches;
 
 /// Judges every key from which an honest peer received a bad block. The slowest come first.
@@ -76,8 +76,8 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> (Vec<Injector>, Excuse
 struct Case<'a> {
     /// When it had a process.
     connected: Spans,
-    bad_blocks: Vec<Time>,
-    failed_checks: Vec<Time>,
+    bad_blocks: Vec<Deed>,
+    failed_checks: Vec<Deed>,
     /// Its bad blocks that 4e does not excuse, and who received them, in order.
     injections: Vec<(&'a Injection, PeerIndex)>,
     /// In the peers' order.
@@ -87,13 +87,13 @@ struct Case<'a> {
 /// All but the expulsions.
 fn gather<'a>(swarm: &Swarm<'a>) -> BTreeMap<Name, Case<'a>> {
     let mut cases = BTreeMap::<Name, Case>::new();
-    for (_, peer) in swarm.honest() {
+    for (index, peer) in swarm.honest() {
         for (&name, dealings) in &peer.conduct.neighbours {
             // An honest sender of a bad block has broken 2b, and must still not be expelled.
             if let Some(time) = dealings.first_bad.filter(|_| swarm.honest_owner(name).is_none()) {
                 let case = cases.entry(name).or_default();
-                case.bad_blocks.push(time);
-                case.failed_checks.extend(dealings.first_failed_check);
+                case.bad_blocks.push((time, index));
+                case.failed_checks.extend(dealings.first_failed_check.map(|it| (it, index)));
             }
         }
     }
@@ -115,7 +115,7 @@ fn gather<'a>(swarm: &Swarm<'a>) -> BTreeMap<Name, Case<'a>> {
 
 impl Case<'_> {
     fn first_bad(&self) -> Time {
-        self.bad_blocks.iter().copied().min().unwrap_or(0)
+        self.bad_blocks.iter().min().map_or(0, |it| it.0)
     }
 
     /// When each peer that expelled it first did.
@@ -235,11 +235,20 @@ impl<'a> Judge<'a> {
 
     fn injector(&self, name: Name, case: &Case, waits: &[Wait]) -> Injector {
         let swarm = self.swarm;
+        let who = |deed: Option<Deed>| deed.map(|(_, peer)| swarm.plan.peers[peer].name.clone());
+        let failed = case.failed_checks.iter().copied().min();
+        let shut_out =
+            case.expulsions.iter().filter_map(|&(peer, it)| Some((it.first?, peer))).min();
         let mut injector = Injector {
             injector: swarm.label(name),
             attack: swarm.attack_of(name).map(|attack| attack.kind),
             injected_s: seconds(case.first_bad()),
-            first_failed_check_s: case.failed_checks.iter().copied().min().map(seconds),
+            injected_into: who(case.bad_blocks.iter().copied().min()),
+            first_failed_check_s: failed.map(|it| seconds(it.0)),
+            first_failed_check_by: who(failed),
+            first_shut_out_s: shut_out.map(|it| seconds(it.0)),
+            first_shut_out_by: who(shut_out),
+            first_listed_s: case.expulsions.iter().filter_map(|it| it.1.vouched).min().map(seconds),
             first_proof_s: case.proofs().min().map(seconds),
             last_peer_s: case.expulsions.iter().map(|(_, it)| it.first()).max().map(seconds),
             peers_expelled: case.proofs().count(),

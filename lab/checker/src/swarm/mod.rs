@@ -97,7 +97,7 @@ impl<'a> Swarm<'a> {
         let mut swarm = Self {
             plan,
             end,
-            ledger_times: summaries.iter().flat_map(|it| &it.ledger_times).copied().collect(),
+            ledger_times: summaries.first().map(|it| it.ledger_times.clone()).unwrap_or_default(),
             is_simulated: summaries.iter().all(|it| it.machine.is_none()),
             peers,
             honest,

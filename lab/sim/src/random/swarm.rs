@@ -57,6 +57,7 @@ pub(super) fn draw(dice: &mut Dice, seed: u64, attacks: &[AttackKind]) -> (Scena
         groups: Vec::new(),
         links: Vec::new(),
         faults: Vec::new(),
+        service: false,
         seeder_list: false,
         time_service: None,
         correct_clocks: false,

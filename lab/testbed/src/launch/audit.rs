@@ -53,7 +53,7 @@ impl Launch<'_> {
 
     /// Makes the challenges that are due.
     pub(super) fn challenge(&mut self, now_us: u64) -> Result<()> {
-        for peer in 0..self.slots.len() {
+        for peer in self.stage.peers_here() {
             let (stage, slot) = (self.stage, &mut self.slots[peer]);
             if self.over || !slot.is_running() || slot.audit.due_us().is_none_or(|at| now_us < at) {
                 continue;

@@ -25,17 +25,14 @@ enum RecordLine {
 impl Launch<'_> {
     pub(super) fn finish(mut self) -> Result<Timeline> {
         (self.over, self.timeline.end_us) = (true, sys::now_us());
-        let cpu_mean = self.cpu.mean()?;
-        self.timeline.machine = Some(Machine {
+        self.timeline.machine = Some(self.cpu.add_to(Machine {
             net: self.stage.network.name().into(),
             cores: std::thread::available_parallelism()?.get(),
             slower: patchswarm_slower::setting(),
-            cpu_mean,
-            cpu_peak: self.cpu.peak.max(cpu_mean),
             disk_wait_s: self.disk.waited_s(),
             step_late_max_us: self.step_late_max_us,
             ..self.vigil.as_ref().map(Vigil::seen).unwrap_or_default()
-        });
+        })?);
         self.display.close(self.timeline.end_us, self.cpu.now);
         self.take_turns()?;
         self.stop_everyone()?;
@@ -45,6 +42,8 @@ impl Launch<'_> {
             self.inspect(peer, Moment::End)?;
             if !self.stage.plan.peers[peer].honest() {
                 self.note_new_identities(peer)?;
+            } else if let Some(at_us) = self.stage.ticket_came_us(peer)? {
+                self.timeline.push(at_us, peer, Event::GotTicket);
             }
         }
         let slots = self.slots.iter().enumerate();
@@ -58,7 +57,7 @@ impl Launch<'_> {
     }
 
     fn stop_everyone(&mut self) -> Result<()> {
-        for peer in 0..self.slots.len() {
+        for peer in self.stage.peers_here() {
             let slot = &mut self.slots[peer];
             slot.backlog.clear();
             if slot.process.is_some() && slot.kill_at_us.is_none() {
@@ -67,7 +66,7 @@ impl Launch<'_> {
                 self.slots[peer].signal(Signal::CONT);
             }
         }
-        while self.slots.iter().any(|slot| slot.process.is_some() || slot.disk_busy) {
+        while self.slots_here().any(|slot| slot.process.is_some() || slot.disk_busy) {
             self.listen(u64::MAX)?;
         }
         Ok(())

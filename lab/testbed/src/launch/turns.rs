@@ -27,16 +27,26 @@ impl Turns {
 }
 
 impl Launch<'_> {
-    /// Notes the end of the studio's command, and begins the next if that is due.
+    /// Notes the end of the studio's command, and begins the next if that is due. A fleet's other machines only hear of it.
     pub(super) fn take_turns(&mut self) -> Result<()> {
+        let Some(studio) = &self.stage.studio else { return Ok(()) };
+        if !studio.is_here() {
+            while let Some(us) = studio.bulletin.ledger_after_us(self.timeline.ledgers_us.len()) {
+                let at_us = self.timeline.release_us + us;
+                self.note_turn(Taken { at_us, is_confirmed: false })?;
+            }
+            return Ok(());
+        }
         if let Some(command) = self.turns.running.take_if(|it| it.is_finished() || self.over) {
             let taken = command.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-            self.note_turn(taken.context("cannot take a hotfix's turn")?)?;
+            let taken = taken.context("cannot take a hotfix's turn")?;
+            studio.bulletin.post_ledger(taken.at_us - self.timeline.release_us);
+            self.note_turn(taken)?;
         }
         let next = self.turns.planned.get(self.timeline.ledgers_us.len());
         if let Some(&PlannedLedger { at_us, effect: Effect::Hotfix(release, turn), .. }) = next
             && self.timeline.release_us + at_us <= sys::now_us()
-            && let Some(studio) = self.stage.studio.as_ref().filter(|_| !self.over)
+            && !self.over
         {
             let studio = studio.clone();
             self.turns

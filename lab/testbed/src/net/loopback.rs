@@ -68,6 +68,11 @@ impl Network for Loopback {
         self.listen_address(peer)
     }
 
+    /// The next port is the next peer's.
+    fn service_address(&self, origin: PeerIndex) -> SocketAddrV4 {
+        SocketAddrV4::new(self.0, FIRST_PORT - 1 - origin as u16)
+    }
+
     fn place(&self, _: PeerIndex, _: &mut Command) {}
 
     fn set_cut(&self, _: usize, _: bool) -> Result<()> {

@@ -11,6 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::Stage;
+use crate::studio::Studio;
 
 /// First contacts from each group, for a peer that cannot always ask an origin.
 const CONTACTS_PER_GROUP: usize = 2;
@@ -35,9 +36,8 @@ impl Stage<'_> {
             None => self.honest(peer),
         };
         command.arg("--json");
-        command.arg("--state").arg(self.folder.state(planned));
         command.arg("--record").arg(self.folder.record(planned));
-        command.arg("--ticket").arg(self.file(peer, "ticket"));
+        self.add_credentials(peer, &mut command);
         command.arg("--listen").arg(self.network.listen_address(peer).to_string());
         if planned.port_mapping.is_some() {
             command.arg("--map-port");
@@ -81,6 +81,38 @@ impl Stage<'_> {
         Ok(command)
     }
 
+    /// Its state folder, which has its key, and what gets it into the swarm.
+    fn add_credentials(&self, peer: PeerIndex, command: &mut Command) {
+        let planned = &self.plan.peers[peer];
+        let state = self.folder.state(planned);
+        let Some(accounts) = self.accounts_for(peer) else {
+            command.arg("--state").arg(state).arg("--ticket").arg(self.file(peer, "ticket"));
+            return;
+        };
+        command
+            .env("SSL_CERT_FILE", accounts.certificate())
+            .env_remove("SSL_CERT_DIR")
+            .arg("--state");
+        match planned.role {
+            Role::Player => command.arg(state).arg("--login-file").arg(self.file(peer, "login")),
+            Role::Seeder => {
+                command.arg(self.source(peer)).arg("--token-file").arg(accounts.join_token())
+            }
+            Role::Origin | Role::Mirror => {
+                command.arg(self.source(peer)).arg("--tls-cert").arg(accounts.certificate());
+                command.arg("--tls-key").arg(accounts.certificate_key())
+            }
+        };
+    }
+
+    /// A seeder enrols at an origin of its own site, if there is one.
+    fn add_enrolment(&self, peer: PeerIndex, studio: &Studio, command: &mut Command) {
+        let (peers, address) = (&self.plan.peers, self.network.public_address(peer));
+        let near = self.plan.origins().min_by_key(|&it| peers[it].site != peers[peer].site);
+        command.args(["serve", "--join", &studio.service_url(near.expect("a plan has an origin"))]);
+        command.args(["--region", &peers[peer].site, "--public-address", &address.to_string()]);
+    }
+
     fn honest(&self, peer: PeerIndex) -> Command {
         let mut command = Command::new(&self.programs.peer);
         let manifest = match &self.studio {
@@ -91,9 +123,17 @@ impl Stage<'_> {
             true => vec!["--follow".into(), manifest.clone(), "--store".into(), self.source(peer)],
             false => vec![manifest.clone(), self.source(peer), "--repair".into()],
         };
+        let serving = self.studio.as_ref().filter(|_| self.plan.service);
         match self.plan.peers[peer].role {
             Role::Origin => {
-                command.arg("origin").args(served);
+                match serving {
+                    Some(_) => command.args([
+                        "serve",
+                        "--api",
+                        &self.network.service_address(peer).to_string(),
+                    ]),
+                    None => command.arg("origin").args(served),
+                };
                 command.arg("--key").arg(self.origin_key(peer));
                 // No launch has an operator who would vouch for an origin after each start.
                 if self.plan.channel {
@@ -104,7 +144,10 @@ impl Stage<'_> {
                 let servers = crate::time_servers::addresses(self.plan, peer);
                 command.args(servers.map(|address| format!("--time-server=ntp://{address}")));
             }
-            Role::Seeder => _ = command.arg("seed").args(served),
+            Role::Seeder => match serving {
+                Some(studio) => self.add_enrolment(peer, studio, &mut command),
+                None => _ = command.arg("seed").args(served),
+            },
             Role::Mirror => unreachable!("mirrors are not among the peers"),
             Role::Player if self.plan.has_installs() => {
                 self.add_download(peer, command.arg("update").arg(manifest).arg("--install"));
@@ -128,10 +171,15 @@ impl Stage<'_> {
         seed: u64,
     ) -> Command {
         let mut command = Command::new(&self.programs.attacker);
-        self.add_download(
-            peer,
-            command.arg("attacker").arg(self.folder.manifest_of(live)).arg("--output"),
-        );
+        command.arg("attacker");
+        // The service gives tickets only for a channel.
+        match self.studio.as_ref().filter(|_| self.accounts_for(peer).is_some()) {
+            Some(studio) => command
+                .arg(studio.channel_url())
+                .arg(format!("--publisher={}", self.publisher.id())),
+            None => command.arg(self.folder.manifest_of(live)),
+        };
+        self.add_download(peer, command.arg("--output"));
         command.arg("--attack").arg(attack.kind.to_string());
         command.arg("--from-us").arg((release_us + attack.from_us).to_string());
         command.arg("--seed").arg(seed.to_string());

@@ -71,6 +71,7 @@ pub(super) fn scenario(seed: u64, family: Family) -> Scenario {
         groups: Vec::new(),
         links: Vec::new(),
         faults: Vec::new(),
+        service: false,
         seeder_list: super::has_seeder_list(seed),
         time_service: None,
         correct_clocks: false,
