@@ -21,6 +21,7 @@ type Taken = (u64, Lane, usize);
 #[derive(Debug, Default)]
 pub(crate) struct Bell {
     is_rung: AtomicBool,
+    has_message: AtomicBool,
     sleeper: Arc<Sleeper>,
     /// No more than the frames that the links have credit for; and their cost.
     receipts: Mutex<(Vec<Taken>, usize)>,
@@ -44,13 +45,24 @@ impl Bell {
         self.sleeper.end_wait();
     }
 
+    /// For a frame of Control, which is worth [cutting a nap short](Sleeper::end_nap_for_message).
+    pub(crate) fn ring_for_message(&self) {
+        self.has_message.store(true, SeqCst);
+        self.sleeper.end_nap_for_message();
+    }
+
+    pub(crate) fn has_message(&self) -> bool {
+        self.has_message.load(SeqCst)
+    }
+
     pub(crate) fn is_rung(&self) -> bool {
         self.is_rung.load(SeqCst)
     }
 
     /// Returns whether it has been rung since the last call.
     pub(crate) fn answer(&self) -> bool {
-        self.is_rung() && self.is_rung.swap(false, SeqCst)
+        let take = |flag: &AtomicBool| flag.load(SeqCst) && flag.swap(false, SeqCst);
+        take(&self.is_rung) | take(&self.has_message)
     }
 
     pub(crate) fn take_receipts(&self) -> Vec<Taken> {

@@ -21,7 +21,7 @@ use crate::{
     inlet::Run,
     locks::lock,
     meter::Meter,
-    pacer::{Pacer, Shared, Timing, Totals},
+    pacer::{Intake, Pacer, Shared, Timing, Totals},
     path::Path,
     periods::Periods,
     sleeper::Sleeper,
@@ -60,7 +60,8 @@ pub(crate) struct Lines {
     meters: [Arc<Meter>; 2],
     totals: [Arc<Totals>; 2],
     throttle: Arc<Mutex<Throttle>>,
-    periods: Mutex<Periods>,
+    /// By shard.
+    periods: Box<[Mutex<Periods>]>,
     /// Its lock is taken last. It changes only under the locks of both pacers.
     handed_over: Mutex<HandedOver>,
     /// Told by a loop that could use [another](crate::shards).
@@ -105,15 +106,22 @@ impl Lines {
         for (place, allowance) in first.iter().zip(Allowance::pair(now)) {
             place.pacer().share_limit(allowance);
         }
+        let shards_max = if config.fills_wide_links { SHARDS_MAX } else { 1 };
+        let periods = |shard| {
+            let mut periods = Periods::new(now);
+            // All stamps, proofs and calls pass an origin. Further shards must ask the budget for no overtime.
+            if config.is_origin() || shard > 0 {
+                periods.rhythm.hurry_for_good();
+            }
+            Mutex::new(periods)
+        };
         Self {
             totals: first.each_ref().map(|it| it.pacer().totals()),
             first,
-            further: (1..if config.fills_wide_links { SHARDS_MAX } else { 1 })
-                .map(|_| OnceLock::new())
-                .collect(),
+            further: (1..shards_max).map(|_| OnceLock::new()).collect(),
             meters,
             throttle,
-            periods: Mutex::new(Periods::new(now)),
+            periods: (0..shards_max).map(periods).collect(),
             handed_over: Mutex::default(),
             is_busy: Notify::new(),
         }
@@ -175,19 +183,23 @@ impl Lines {
         lock(&self.throttle).set_limit(limit, Instant::now());
     }
 
-    pub(crate) fn change_rhythm(&self, change: impl FnOnce(&mut Rhythm)) {
-        change(&mut lock(&self.periods).rhythm);
+    pub(crate) fn change_rhythm(&self, change: impl Fn(&mut Rhythm)) {
+        self.periods.iter().for_each(|it| change(&mut lock(it).rhythm));
     }
 
     pub(crate) fn hurry(&self, now: Instant) {
-        lock(&self.periods).hurry(now);
+        lock(&self.periods[0]).hurry(now);
     }
 
-    /// A loop that lets packets gather calls this as it wakes. Returns how long until it should wake again,
+    /// A shard's loop calls this as it wakes. Returns how long until it should wake again,
     /// at the least. The pacers save up for that long.
-    pub(crate) fn next_period(&self, now: Instant) -> Duration {
+    pub(crate) fn next_period(&self, shard: usize, now: Instant) -> Duration {
+        if shard > 0 {
+            let (received, sent) = self.place(shard, Line::Internet).pacer().take_moved();
+            return lock(&self.periods[shard]).next(now, received, sent);
+        }
         let [internet, local] = Line::ALL.map(|line| self.pacer(line).take_moved());
-        let period = lock(&self.periods).next(now, internet.0 + local.0, internet.1 + local.1);
+        let period = lock(&self.periods[0]).next(now, internet.0 + local.0, internet.1 + local.1);
         Line::ALL.into_iter().for_each(|line| self.pacer(line).set_period(period));
         period
     }
@@ -200,26 +212,38 @@ impl Lines {
         other: impl Fn(&Path, &[u8]),
     ) {
         let id_of = |packet: &[u8]| wire::header(packet).map(|(id, _)| id);
+        // Nearly all packets are for the shard's own pacer. It is let go before any other is taken.
+        let (now, mut own) = (Instant::now(), None);
         for Run { from, datagrams: bytes, each_len, is_marked, arrived } in runs {
-            let now = Instant::now();
             let timing = match arrived {
                 Some(arrived) => Timing { arrived, ..Timing::at(now) },
-                None => Timing { excused: lock(&self.periods).on_undated(now), ..Timing::at(now) },
+                None => Timing {
+                    excused: lock(&self.periods[shard]).on_undated(now),
+                    ..Timing::at(now)
+                },
             };
             let mut datagrams = bytes.chunks_mut(each_len).peekable();
             while let Some(first) = datagrams.next() {
                 let Some(id) = id_of(first) else {
+                    own = None;
                     other(&from, first);
                     continue;
                 };
                 let rest = std::iter::from_fn(|| datagrams.next_if(|it| id_of(it) == Some(id)));
-                let Some((mut pacer, link, is_own)) = self.find(shard, id) else {
+                let (way, packets) = ((&from, is_marked), [first].into_iter().chain(rest));
+                let intake =
+                    own.get_or_insert_with(|| Intake(self.place(shard, Line::Internet).pacer()));
+                if let Some(link) = intake.0.link_of(id) {
+                    intake.receive(link, way, packets, timing);
+                    continue;
+                }
+                own = None;
+                let Some((pacer, link)) = self.find(id) else {
                     self.on_stray(shard, id);
                     continue;
                 };
-                let may_follow = !is_own && pacer.can_hand_over(link, &from);
-                pacer.receive(link, (&from, is_marked), [first].into_iter().chain(rest), timing);
-                drop(pacer);
+                let may_follow = pacer.can_hand_over(link, &from);
+                Intake(pacer).receive(link, way, packets, timing);
                 if may_follow && Line::of(link) == Line::Internet {
                     self.hand_over((link, id), &from, shard);
                 }
@@ -232,22 +256,16 @@ impl Lines {
         further.unwrap_or(&self.first[line as usize])
     }
 
-    /// The link whose packets have this id, its pacer, and whether that is the `shard`'s own for the internet.
-    fn find(&self, shard: usize, id: u32) -> Option<(MutexGuard<'_, Pacer>, u64, bool)> {
-        fn among(
-            pacer: MutexGuard<'_, Pacer>,
-            id: u32,
-            is_own: bool,
-        ) -> Option<(MutexGuard<'_, Pacer>, u64, bool)> {
-            pacer.link_of(id).map(|link| (pacer, link, is_own))
+    /// The link whose packets have this id, and its pacer.
+    fn find(&self, id: u32) -> Option<(MutexGuard<'_, Pacer>, u64)> {
+        fn among(pacer: MutexGuard<'_, Pacer>, id: u32) -> Option<(MutexGuard<'_, Pacer>, u64)> {
+            pacer.link_of(id).map(|link| (pacer, link))
         }
         // A link that is handed over meanwhile has left the first shard before it is looked for among the others.
-        among(self.place(shard, Line::Internet).pacer(), id, true)
-            .or_else(|| Line::ALL.into_iter().find_map(|line| among(self.pacer(line), id, false)))
-            .or_else(|| {
-                let link = *lock(&self.handed_over).ids.get(&id)?;
-                among(self.pacer_of(link), id, false)
-            })
+        Line::ALL.into_iter().find_map(|line| among(self.pacer(line), id)).or_else(|| {
+            let link = *lock(&self.handed_over).ids.get(&id)?;
+            among(self.pacer_of(link), id)
+        })
     }
 
     /// Whoever closed the link was reading its packets, or had never handed it over.

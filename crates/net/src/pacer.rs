@@ -11,7 +11,7 @@ mod racing;
 mod tcp;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
@@ -24,11 +24,15 @@ use self::{
     farewells::Farewells,
     memory::{Holding, Memory},
 };
-pub(crate) use self::{incoming::Timing, memory::Totals, pump::Outgoing};
+pub(crate) use self::{
+    incoming::{Intake, Timing},
+    memory::Totals,
+    pump::Outgoing,
+};
 use crate::{
     allowance::Allowance,
     bell::Bell,
-    channel::{Channel, Hearing, Traffic},
+    channel::{Arrival, Channel, Hearing, Traffic},
     event::{Event, Reporter},
     feedback::Feedback,
     meter::Meter,
@@ -50,8 +54,11 @@ const WITNESSES: usize = 2;
 pub(crate) struct Pacer {
     links: BTreeMap<u64, Link>,
     /// Each channel's link, by the id in its packets.
-    ids: HashMap<u32, u64>,
-    /// Each link that waits for a time.
+    ids: foldhash::HashMap<u32, u64>,
+    /// The links that an [`Intake`] has yet to settle, and its room for what a packet brings.
+    unsettled: Vec<u64>,
+    arrivals: Vec<Arrival>,
+    /// Each link that waits for a time. That may have been put off since, which costs less than moving it for each chunk.
     timers: BTreeSet<(Instant, u64)>,
     sweep_at: Instant,
     /// When the loop will pump if nobody rings. `None` once it has been rung.
@@ -118,6 +125,7 @@ struct Link {
 /// What others have last been told of a link.
 #[derive(Default)]
 struct Told {
+    is_unsettled: bool,
     is_awake: [bool; 3],
     /// Whether the scheduler takes its next turn of Bulk for a repair.
     is_repairing: bool,
@@ -149,7 +157,9 @@ impl Pacer {
     fn sharing(shared: Shared, budget: Uplink, memory: Memory, now: Instant) -> Self {
         Self {
             links: BTreeMap::new(),
-            ids: HashMap::new(),
+            ids: foldhash::HashMap::default(),
+            unsettled: Vec::new(),
+            arrivals: Vec::new(),
             timers: BTreeSet::new(),
             sweep_at: now,
             pump_at: None,
@@ -334,6 +344,8 @@ impl Pacer {
         if is_full == Some(true) {
             tracing::debug!(link, ?lane, "closing a link whose queue is full");
             self.close(link);
+        } else if lane == Lane::Control {
+            self.shared.bell.ring_for_message();
         }
         self.keep_within_memory();
     }
@@ -471,6 +483,7 @@ impl Pacer {
             return self.remove(link);
         }
         let Link { channel, holding, told, .. } = state;
+        told.is_unsettled = false;
         self.memory.update(holding, channel.held(), channel.unacknowledged());
         channel.set_has_memory(self.memory.may_send_more(holding));
         let traffic = channel.traffic();
@@ -478,8 +491,7 @@ impl Pacer {
         let sent = (traffic.sent_bytes - before.sent_bytes) as usize;
         self.shared.meter.add(sent);
         let received = (traffic.received_bytes - before.received_bytes) as usize;
-        // Nobody takes a server's count.
-        self.moved = (self.moved.0.wrapping_add(received), self.moved.1.wrapping_add(sent));
+        self.moved = (self.moved.0 + received, self.moved.1 + sent);
         self.lost += (traffic.lost_bytes - before.lost_bytes) as usize;
         self.delivered += (traffic.delivered_bytes - before.delivered_bytes) as usize;
 
@@ -500,8 +512,9 @@ impl Pacer {
             }
         }
         let timer = [state.channel.deadline(), state.closes_at].into_iter().flatten().min();
-        let before = std::mem::replace(&mut state.told.timer, timer);
-        if timer != before {
+        let before = state.told.timer;
+        if timer.zip(before).is_none_or(|(timer, before)| timer < before) {
+            state.told.timer = timer;
             before.map(|at| self.timers.remove(&(at, link)));
             self.timers.extend(timer.map(|at| (at, link)));
         }

@@ -32,8 +32,9 @@ use crate::{
     transport::Transport,
 };
 
-/// The period of a server whose owners have threads of their own. It is busy, or its stamps are in a hurry.
-const SERVER_PERIOD: Duration = Duration::from_millis(1);
+/// Messages from other threads wait for the end of a nap that is shorter than this. So a busy server
+/// does not wake for each.
+const LONG_NAP: Duration = Duration::from_millis(2);
 
 /// The handle to a loop. Dropping it ends the loop, and waits for that.
 pub(crate) struct Loop {
@@ -53,7 +54,7 @@ struct Port {
     senders: Vec<Sender>,
     owners: Vec<Owner>,
     newcomers: mpsc::Receiver<Newcomer>,
-    is_server: bool,
+    shard: usize,
     period_ends: Instant,
 }
 
@@ -64,7 +65,6 @@ impl Loop {
         transport: Arc<Transport>,
         sockets: impl FnOnce(&Registry) -> io::Result<Arc<Sockets>>,
         reader: Reader,
-        is_server: bool,
     ) -> io::Result<Self> {
         let (side, places) = (Handle::current(), lines.places_for(shard));
         let sleeper = places[0].bell().sleeper().clone();
@@ -84,7 +84,7 @@ impl Loop {
                 senders,
                 owners,
                 newcomers,
-                is_server,
+                shard,
                 period_ends: Instant::now(),
             }
             .run();
@@ -124,8 +124,7 @@ impl Port {
             let has_read = self.reader.read_all(&self.sockets);
             let now = Instant::now();
             self.owners.retain_mut(|owner| owner.take_turn(now).is_pending());
-            let send = |any, it: &mut Sender| it.send(&self.transport, &self.sockets) | any;
-            let has_sent = self.senders.iter_mut().fold(false, send);
+            let has_sent = self.send();
             if load.is_busy(now) {
                 self.lines.is_busy.notify_waiters();
             }
@@ -140,10 +139,14 @@ impl Port {
     /// Unless the last one has yet to end.
     fn begin_period(&mut self, now: Instant) {
         if self.period_ends <= now {
-            let is_hurried = self.is_server && self.owners.is_empty();
-            self.period_ends =
-                now + if is_hurried { SERVER_PERIOD } else { self.lines.next_period(now) };
+            self.period_ends = now + self.lines.next_period(self.shard, now);
         }
+    }
+
+    /// Returns whether there was anything to send.
+    fn send(&mut self) -> bool {
+        let (ways, read_until) = ((&*self.transport, &*self.sockets), self.reader.looked_at());
+        self.senders.iter_mut().fold(false, |any, it| it.send(ways, read_until) | any)
     }
 
     /// Returns whether the loop is still wanted.
@@ -163,17 +166,36 @@ impl Port {
     /// No packet, job or timer ends the period early, unless the loop has nothing under way. So an idle
     /// peer answers at once, and sleeps once where a busy one may sleep twice.
     fn sleep(&mut self, has_traffic: bool) {
-        let Self { sleeper, reader, senders, owners, period_ends, .. } = self;
-        let period_ends = *period_ends;
-        let has_news = || owners.iter().any(Owner::is_woken) || senders.iter().any(Sender::is_rung);
-        if has_traffic || has_news() {
-            sleeper.nap(period_ends, || owners.iter().any(Owner::is_in_a_hurry));
+        if has_traffic || has_news(&self.owners, &self.senders) {
+            self.nap();
         }
+        let Self { sleeper, reader, senders, owners, period_ends, .. } = self;
         let alarms = owners.iter().filter_map(Owner::alarm);
-        let due = alarms.chain(senders.iter().map(Sender::due)).min().unwrap_or(period_ends);
-        let time_left = due.max(period_ends).saturating_duration_since(Instant::now());
-        sleeper.wait(has_news, |may_block| {
-            reader.wait(if may_block { time_left } else { Duration::ZERO })
-        });
+        let due = alarms.chain(senders.iter().map(Sender::due)).min().unwrap_or(*period_ends);
+        let time_left = due.max(*period_ends).saturating_duration_since(Instant::now());
+        sleeper.wait(
+            || has_news(owners, senders),
+            |may_block| reader.wait(if may_block { time_left } else { Duration::ZERO }),
+        );
     }
+
+    /// A node with a thread of its own answers a wake-up's packets during the nap. Its messages go at once, or a
+    /// key would wait here for a second period. Nothing is read meanwhile, so they bring no further ones.
+    fn nap(&mut self) {
+        loop {
+            let Self { sleeper, senders, owners, period_ends, .. } = &*self;
+            let takes_messages = Instant::now() + LONG_NAP < *period_ends;
+            let has_message = || takes_messages && senders.iter().any(Sender::has_message);
+            let must_end = || has_message() || owners.iter().any(Owner::is_in_a_hurry);
+            sleeper.nap(*period_ends, takes_messages, must_end);
+            if !has_message() {
+                return;
+            }
+            self.send();
+        }
+    }
+}
+
+fn has_news(owners: &[Owner], senders: &[Sender]) -> bool {
+    owners.iter().any(Owner::is_woken) || senders.iter().any(Sender::is_rung)
 }

@@ -25,6 +25,11 @@ impl Route {
         self.path.clone()
     }
 
+    /// Whether the other end of that path is where our packets go.
+    pub(crate) fn leads_to(&self, path: &Path) -> bool {
+        path.has_same_end(&self.path)
+    }
+
     /// The link's newest packet came this way. Returns a challenge to send back there, if that may
     /// be a new address. Following it unasked would let a neighbour aim our blocks at anybody.
     pub(crate) fn on_packet(&mut self, from: &Path, now: Instant) -> Option<u64> {
@@ -36,7 +41,7 @@ impl Route {
             (path, from) => !path.is_tcp() && !from.is_tcp(),
         };
         if !may_move
-            || from.has_same_end(&self.path)
+            || self.leads_to(from)
             || self.doubted.as_ref().is_some_and(|&(.., at)| now - at < CHALLENGE_GAP)
         {
             return None;

@@ -28,14 +28,14 @@ impl Sender {
         Self { place, due: None, out: Vec::new(), buffer: Vec::new() }
     }
 
-    /// Sends what may go now, and returns whether there was any.
-    pub(crate) fn send(&mut self, transport: &Transport, sockets: &Sockets) -> bool {
+    /// Sends what may go now, and returns whether there was any. See [`Pacer::pump`](crate::pacer::Pacer::pump).
+    pub(crate) fn send(&mut self, ways: (&Transport, &Sockets), read_until: Instant) -> bool {
         if self.place.bell().answer() || self.due.is_none_or(|at| at <= Instant::now()) {
-            self.due = self.place.pacer().pump(Instant::now(), &mut self.out);
+            self.due = self.place.pacer().pump(Instant::now(), read_until, &mut self.out);
         }
         let has_sent = !self.out.is_empty();
         for it in self.out.drain(..) {
-            if let Some(TooLarge(len)) = send((transport, sockets), &it, &mut self.buffer) {
+            if let Some(TooLarge(len)) = send(ways, &it, &mut self.buffer) {
                 self.place.pacer().on_too_large(it.link, len);
             }
         }
@@ -48,6 +48,10 @@ impl Sender {
 
     pub(crate) fn due(&self) -> Instant {
         self.due.unwrap_or_else(Instant::now)
+    }
+
+    pub(crate) fn has_message(&self) -> bool {
+        self.place.bell().has_message()
     }
 
     pub(crate) fn is_rung(&self) -> bool {

@@ -78,13 +78,7 @@ impl Shards {
             let reader = Reader::new(inlet)?;
             // Last, since the system deals senders to a socket whether or not it is read.
             let sockets = |registry: &_| transport.sockets.share(registry);
-            loops.push(Loop::start(
-                (lines.clone(), shard),
-                transport.clone(),
-                sockets,
-                reader,
-                true,
-            )?);
+            loops.push(Loop::start((lines.clone(), shard), transport.clone(), sockets, reader)?);
         }
         Ok(())
     }

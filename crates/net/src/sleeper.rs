@@ -18,6 +18,8 @@ pub(crate) struct Sleeper {
     thread: OnceLock<Thread>,
     waker: OnceLock<mio::Waker>,
     is_waiting: AtomicBool,
+    /// It naps, and would wake to send a message.
+    takes_messages: AtomicBool,
     /// The loop has a new owner, or is to end.
     is_summoned: AtomicBool,
 }
@@ -43,6 +45,13 @@ impl Sleeper {
         self.end_wait();
     }
 
+    /// It makes no system call on the loop's own thread.
+    pub(crate) fn end_nap_for_message(&self) {
+        if self.takes_messages.load(SeqCst) && self.takes_messages.swap(false, SeqCst) {
+            self.thread.get().inspect(|it| it.unpark());
+        }
+    }
+
     pub(crate) fn summon(&self) {
         self.is_summoned.store(true, SeqCst);
         self.end_nap_or_wait();
@@ -52,12 +61,14 @@ impl Sleeper {
         self.is_summoned.load(SeqCst) && self.is_summoned.swap(false, SeqCst)
     }
 
-    pub(crate) fn nap(&self, until: Instant, must_end: impl Fn() -> bool) {
+    pub(crate) fn nap(&self, until: Instant, takes_messages: bool, must_end: impl Fn() -> bool) {
+        self.takes_messages.store(takes_messages, SeqCst);
         while !(must_end() || self.is_summoned.load(SeqCst))
             && let Some(time) = until.checked_duration_since(Instant::now())
         {
             thread::park_timeout(time);
         }
+        self.takes_messages.store(false, SeqCst);
     }
 
     /// Tells `wait` whether it may block.

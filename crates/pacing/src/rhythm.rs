@@ -75,7 +75,12 @@ impl Rhythm {
 
     /// The peer is in an exchange of many steps, each of which waits for the one before.
     pub fn hurry(&mut self, now: f64) {
-        self.hurried_until = now + HURRY_MEMORY;
+        self.hurried_until = self.hurried_until.max(now + HURRY_MEMORY);
+    }
+
+    /// The same for a peer that is a step in other peers' exchanges, and cannot tell when.
+    pub fn hurry_for_good(&mut self) {
+        self.hurried_until = f64::INFINITY;
     }
 
     /// The loop has woken. Takes the bytes that have come and gone since it last did, and returns

@@ -11,6 +11,9 @@ use crate::wire::{PACKET_HEADER, PACKET_HEADERS, Piece, TAG_LEN};
 /// As many full packets as the largest UDP datagram holds.
 const BATCH_MAX: usize = 44;
 
+/// What a packet usually holds at most, besides the bytes of its pieces.
+const OWN_BYTES: usize = 128;
+
 /// How far ahead in a frame to fetch. A block has waited for too long to be in any cache.
 const PREFETCH_AHEAD: usize = 4096;
 
@@ -105,7 +108,7 @@ impl Batch {
 
     /// Makes room for so many more packets of one piece each.
     pub(super) fn reserve(&mut self, packets: usize) {
-        self.bytes.reserve(2 * packets * (PACKET_HEADER + TAG_LEN));
+        self.bytes.reserve(2 * packets * (PACKET_HEADER + TAG_LEN) + 2 * OWN_BYTES);
         self.gaps.reserve(packets + 1);
     }
 
@@ -124,6 +127,7 @@ impl Batch {
 
     pub(super) fn begin_packet(&mut self, number: u32) {
         self.start = self.len();
+        self.bytes.reserve(OWN_BYTES);
         self.bytes.put_u32(self.key.id);
         self.bytes.put_u32(number);
     }

@@ -18,6 +18,9 @@ use crate::wire::{Ack, PACKET_HEADERS};
 const GRANULARITY: Duration = Duration::from_millis(1);
 /// Probes get no rarer than this or two timeouts, so that a path that returns is soon found.
 const PROBE_GAP_MAX: Duration = Duration::from_secs(2);
+/// A neighbour that is short of processor time acknowledges late, and says by how much. A probe waits
+/// for twice that as well. It counts up to this, and the second figure of it is kept from one acknowledgement to the next.
+const TARDINESS: (Duration, f64) = (Duration::from_secs(1), 0.96);
 /// After so many unanswered probes, the path may be a new one.
 const PROBES_BEFORE_COLLAPSE: u32 = 3;
 /// Records that an idle link keeps room for.
@@ -33,6 +36,16 @@ pub(super) enum Load {
     Credit,
     /// The packet tries a larger size, or a batch. Its loss says nothing of queues.
     Probe,
+}
+
+impl Load {
+    /// The longest that a neighbour with processor time to spare takes to acknowledge it. An acknowledgement
+    /// that falls due waits for the other end's period, which is no part of the round trip.
+    fn ack_delay(self) -> Duration {
+        const PERIOD: Duration = Duration::from_micros((PERIOD_MAX * 1e6) as u64);
+        let is_bulk = matches!(self, Self::Piece(span) if span.lane == Lane::Bulk);
+        PERIOD + if is_bulk { BULK_ACK_DELAY } else { ACK_DELAY }
+    }
 }
 
 /// A packet has a record for each of its loads.
@@ -87,6 +100,8 @@ pub(super) struct Flight {
     latest: Duration,
     pub(super) round_trip: Duration,
     deviation: Duration,
+    /// See [`TARDINESS`].
+    tardiness: Duration,
     /// The shortest of any packet. The delay that the other end claims is not taken off, or it could seem near.
     pub(super) shortest: Duration,
     /// The number after the highest that has been acknowledged.
@@ -111,6 +126,7 @@ impl Flight {
             latest,
             round_trip,
             deviation,
+            tardiness: Duration::ZERO,
             shortest: round_trip,
             acked_end,
             probes,
@@ -173,14 +189,16 @@ impl Flight {
             bytes += usize::from(record.len);
             match record.number < self.acked_end {
                 true => _ = oldest_late.get_or_insert(record.sent_at),
-                false => newest = Some(record.sent_at),
+                false => newest = Some((record.sent_at, record.load)),
             }
             self.retire(&record, true, now);
             settle(record.load, true);
         }
         kept.into_iter().rev().for_each(|record| self.records.push_front(record));
         self.acked_end = self.acked_end.max(end);
-        if let Some(sent_at) = newest {
+        if let Some((sent_at, load)) = newest {
+            let overdue = ack.delay.saturating_sub(load.ack_delay()).min(TARDINESS.0);
+            self.tardiness = overdue.max(self.tardiness.mul_f64(TARDINESS.1));
             self.shortest = self.shortest.min(now - sent_at);
             self.measure((now - sent_at).checked_sub(ack.delay).unwrap_or(now - sent_at));
         }
@@ -208,10 +226,7 @@ impl Flight {
         if oldest.number < self.acked_end {
             return Some(oldest.sent_at + self.reordering_time());
         }
-        let is_bulk = matches!(newest.load, Load::Piece(span) if span.lane == Lane::Bulk);
-        // An acknowledgement that falls due waits for the other end's period, which is no part of the round trip.
-        let delay =
-            if is_bulk { BULK_ACK_DELAY } else { ACK_DELAY } + Duration::from_secs_f64(PERIOD_MAX);
+        let delay = newest.load.ack_delay() + 2 * self.tardiness;
         let timeout = self.round_trip + GRANULARITY.max(4 * self.deviation) + delay;
         let backed_off = timeout * (1 << self.probes.min(8));
         Some(newest.sent_at + backed_off.min(PROBE_GAP_MAX.max(2 * timeout)))

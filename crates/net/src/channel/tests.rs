@@ -26,6 +26,9 @@ struct Pair {
     markable: usize,
     /// The chance that a packet is late, and by how many steps.
     late: (f64, u32),
+    /// Each end gets a core in one of so many steps, and the steps so far.
+    turn_every: [u32; 2],
+    steps: u32,
 }
 
 impl Pair {
@@ -46,6 +49,8 @@ impl Pair {
             drops_markable: false,
             markable: 0,
             late: (0.0, 0),
+            turn_every: [1; 2],
+            steps: 0,
         }
     }
 
@@ -57,6 +62,9 @@ impl Pair {
     }
 
     fn written(&mut self, from: usize) -> Vec<Vec<u8>> {
+        if !self.steps.is_multiple_of(self.turn_every[from]) {
+            return Vec::new();
+        }
         let (end, now, mut batches) = (&mut self.ends[from], self.now, Vec::new());
         end.on_time(now);
         for lane in Lane::ALL {
@@ -82,7 +90,7 @@ impl Pair {
     }
 
     fn step(&mut self) {
-        self.now += STEP;
+        (self.now, self.steps) = (self.now + STEP, self.steps + 1);
         let now = self.now;
         for (_, to, packet) in self.packets.extract_if(.., |it| it.0 <= now).collect::<Vec<_>>() {
             for arrival in self.receive(to, packet) {
@@ -343,4 +351,24 @@ fn blocks_allow_marks_when_asked_unless_the_path_drops_such_packets() {
     assert_eq!(markable(false, true), 0);
     let (passed, dropped) = (markable(true, false), markable(true, true));
     assert!(passed >= 70 && (1..20).contains(&dropped), "{passed}, {dropped}");
+}
+
+/// The system dates the starved end's packets, so it acknowledges late and says so.
+#[test]
+fn a_neighbour_that_gets_a_core_every_200_ms_is_sent_nothing_twice() {
+    for turn_every in [[1, 100], [97, 100], [1, 400]] {
+        let mut pair = Pair { turn_every, ..Pair::new(1, 0.0) };
+        let mut packets_for = |frames: u32| {
+            let before = pair.ends[0].traffic().sent_packets;
+            for _ in 0..frames {
+                pair.push(0, Lane::Control, 100);
+                pair.finish();
+                (0..pair.rng.random_range(0..400)).for_each(|_| pair.step());
+            }
+            pair.ends[0].traffic().sent_packets - before
+        };
+        packets_for(10);
+        let packets = packets_for(100);
+        assert!(packets <= 103, "{packets} packets for 100 frames, at {turn_every:?}");
+    }
 }

@@ -253,7 +253,10 @@ async fn scan(
         sleep_until(due.into()).await;
         let (speed, now) = (nat.lines.pacer(Line::Internet).uplink_speed(), Instant::now());
         let turn = lock(&nat.budget).on_uplink(speed).take(now, reservation, batch.len())?;
-        sleep_until(turn.into()).await;
+        // A timer would cost a second wake-up, even for a time that has come.
+        if turn > now {
+            sleep_until(turn.into()).await;
+        }
         for path in batch {
             send(nat, path, probe);
         }

@@ -1,6 +1,9 @@
 //! Receiving: packets, and what the pacer learns from their notes.
 
-use std::time::{Duration, Instant};
+use std::{
+    ops::DerefMut,
+    time::{Duration, Instant},
+};
 
 use patchswarm_pacing::{Lane, Sample};
 
@@ -37,6 +40,32 @@ impl Timing {
     }
 }
 
+/// A pacer that is being given packets. A real line delivers them one by one, so what follows from them is
+/// settled once for each link, when this is dropped.
+pub(crate) struct Intake<P: DerefMut<Target = Pacer>>(pub(crate) P);
+
+impl<P: DerefMut<Target = Pacer>> Intake<P> {
+    /// Reads one link's packets, which came together, and perhaps with ECN marks.
+    pub(crate) fn receive<'a>(
+        &mut self,
+        link: u64,
+        way: (&Path, bool),
+        packets: impl Iterator<Item = &'a mut [u8]>,
+        timing: Timing,
+    ) {
+        self.0.receive(link, way, packets, timing);
+    }
+}
+
+impl<P: DerefMut<Target = Pacer>> Drop for Intake<P> {
+    fn drop(&mut self) {
+        while let Some(link) = self.0.unsettled.pop() {
+            self.0.settle(link);
+        }
+        self.0.keep_within_memory();
+    }
+}
+
 impl Pacer {
     pub(crate) fn expect(&mut self, link: u64, frames: isize) {
         if let Some(Link { room, channel, gives_credit: true, .. }) = self.links.get_mut(&link) {
@@ -55,8 +84,7 @@ impl Pacer {
         self.ids.get(&id).copied()
     }
 
-    /// Reads one link's packets, which came together, and perhaps with ECN marks.
-    pub(crate) fn receive<'a>(
+    fn receive<'a>(
         &mut self,
         link: u64,
         (from, is_marked): (&Path, bool),
@@ -66,13 +94,19 @@ impl Pacer {
         // We live through the period again, packet by packet. Several sockets' packets are out of order.
         self.arrived_at = self.arrived_at.max(timing.arrived);
         let now = self.arrived_at;
-        let Some(Link { channel, room, .. }) = self.links.get_mut(&link) else { return };
+        let Some(Link { channel, room, route, told, .. }) = self.links.get_mut(&link) else {
+            return;
+        };
+        if !std::mem::replace(&mut told.is_unsettled, true) {
+            self.unsettled.push(link);
+        }
         let lowest = lock(&self.shared.throttle).lowest_lane(now);
         if lowest != Some(Lane::Bulk) {
             self.dropped_at = Some(now);
         }
         let Some(lowest) = lowest else { return };
-        let (mut arrivals, before) = (Vec::new(), channel.traffic().received_bytes);
+        let (mut arrivals, before) =
+            (std::mem::take(&mut self.arrivals), channel.traffic().received_bytes);
         let mut count = 0;
         let outcome = packets.into_iter().try_fold(false, |has_newest, packet| {
             count += 1;
@@ -88,20 +122,19 @@ impl Pacer {
         let wait = throttle.admit(bytes as usize, now);
         let limit = throttle.state(now);
         drop(throttle);
-        if outcome == Ok(true) {
+        if outcome == Ok(true) && !route.leads_to(from) {
             self.challenge(link, from, timing.read);
         }
         if from.is_tcp() {
             self.count_tcp(count);
         }
-        for arrival in arrivals {
+        for arrival in arrivals.drain(..) {
             self.on_arrival(link, arrival, (wait, limit), timing);
         }
-        match outcome {
-            Ok(_) => self.settle(link),
-            Err(misuse) => self.on_misuse(link, &misuse),
+        self.arrivals = arrivals;
+        if let Err(misuse) = outcome {
+            self.on_misuse(link, &misuse);
         }
-        self.keep_within_memory();
     }
 
     /// Pings the neighbour, and has the link take this path if that is new and proves to lead there.
@@ -292,7 +325,12 @@ mod tests {
             let piece = Part::Piece(Piece { lane, frame: 0, frame_len: 1 << 16, offset, bytes });
             let parts = [Part::Note(Note::default()).to_vec(), piece.to_vec()].concat();
             let mut packet = caller.write_raw(&parts, now).unwrap().seal();
-            pacer.receive(0, (&from, false), [&mut packet[..]].into_iter(), Timing::at(now));
+            Intake(&mut pacer).receive(
+                0,
+                (&from, false),
+                [&mut packet[..]].into_iter(),
+                Timing::at(now),
+            );
         }
         let lowest = shared.throttle.lock().unwrap().lowest_lane(now);
         (lowest == Some(Lane::Bulk), pacer.downlink.senders().count())

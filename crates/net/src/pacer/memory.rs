@@ -238,7 +238,7 @@ mod tests {
             }
         }
         let mut packet = caller.write_raw(&parts, now).unwrap().seal();
-        pacer.receive(
+        crate::pacer::Intake(pacer).receive(
             link,
             (&address(), false),
             [&mut packet[..]].into_iter(),

@@ -28,7 +28,7 @@ impl Pacer {
                 && it.closes_at.is_none()
                 && it.room.is_empty()
                 && it.channel.held_incoming() == 0
-                && from.has_same_end(&it.route.path())
+                && it.route.leads_to(from)
         })
     }
 

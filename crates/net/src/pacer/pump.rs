@@ -36,12 +36,19 @@ pub(crate) struct Outgoing {
 impl Pacer {
     /// Writes what may go now, and says when to call again if the bell does not ring: `None` if that is
     /// at once.
-    pub(crate) fn pump(&mut self, now: Instant, out: &mut Vec<Outgoing>) -> Option<Instant> {
+    ///
+    /// Losses are judged as of `read_until`. The thread may have waited for a core since, and acknowledgements in the socket.
+    pub(crate) fn pump(
+        &mut self,
+        now: Instant,
+        read_until: Instant,
+        out: &mut Vec<Outgoing>,
+    ) -> Option<Instant> {
         self.is_pumping = true;
         self.take_receipts(now);
         self.sweep(now);
         let due: Vec<_> = self.timers.range(..=(now, u64::MAX)).map(|&(_, link)| link).collect();
-        due.iter().for_each(|&link| self.on_time(link, now));
+        due.iter().for_each(|&link| self.on_time(link, now, read_until));
         out.append(&mut self.written);
 
         self.advance_budget(now);
@@ -140,12 +147,13 @@ impl Pacer {
         self.remove(link);
     }
 
-    fn on_time(&mut self, link: u64, now: Instant) {
+    fn on_time(&mut self, link: u64, now: Instant, read_until: Instant) {
         let Some(state) = self.links.get_mut(&link) else { return };
+        state.told.timer.take().map(|at| self.timers.remove(&(at, link)));
         if state.closes_at.is_some_and(|at| at <= now) {
             return self.remove(link);
         }
-        if state.channel.on_time(now) {
+        if state.channel.on_time(read_until) {
             state.in_trouble.notify_one();
         }
         self.settle(link);
@@ -219,7 +227,7 @@ mod tests {
     use crate::{
         channel::{Channel, PathFacts},
         event::Reporter,
-        pacer::{Shared, Timing},
+        pacer::{Intake, Shared, Timing},
         path::RelayAddress,
         room::Room,
         route::Route,
@@ -238,7 +246,12 @@ mod tests {
         let notes = Part::Note(Note::default()).to_vec().repeat(128);
         for _ in 0..1_000 {
             let mut packet = theirs.write_raw(&notes, now).unwrap().seal();
-            pacer.receive(0, (&way, false), [&mut packet[..]].into_iter(), Timing::at(now));
+            Intake(&mut pacer).receive(
+                0,
+                (&way, false),
+                [&mut packet[..]].into_iter(),
+                Timing::at(now),
+            );
         }
         pacer.sweep(Instant::now() + SWEEP_EVERY);
         assert!(pacer.links().is_empty());

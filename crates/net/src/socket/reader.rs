@@ -32,12 +32,14 @@ pub(crate) struct Reader {
     ready: Vec<Token>,
     buffer: Vec<u8>,
     inlet: Inlet,
+    looked_at: Instant,
 }
 
 impl Reader {
     pub(crate) fn new(inlet: Inlet) -> io::Result<Self> {
         let (events, buffer) = (Events::with_capacity(PORTS), vec![0; BATCH_SIZE * READ_MAX]);
-        Ok(Self { poll: Poll::new()?, events, ready: Vec::new(), buffer, inlet })
+        let (ready, looked_at) = (Vec::new(), Instant::now());
+        Ok(Self { poll: Poll::new()?, events, ready, buffer, inlet, looked_at })
     }
 
     pub(crate) fn registry(&self) -> &Registry {
@@ -51,13 +53,22 @@ impl Reader {
 
     /// Notes which sockets are ready, and waits so long for one if none is.
     pub(crate) fn wait(&mut self, time: Duration) {
+        let began = Instant::now();
         // It fails only if a signal interrupts it.
-        self.poll.poll(&mut self.events, Some(time)).ok();
+        if self.poll.poll(&mut self.events, Some(time)).is_ok() {
+            let has_waited = self.events.is_empty() && !time.is_zero();
+            self.looked_at = if has_waited { Instant::now().min(began + time) } else { began };
+        }
         for token in self.events.iter().map(|it| it.token()) {
             if token != WAKER && !self.ready.contains(&token) {
                 self.ready.push(token);
             }
         }
+    }
+
+    /// The last [`wait`](Self::wait) has noted all that had come by then.
+    pub(crate) fn looked_at(&self) -> Instant {
+        self.looked_at
     }
 
     /// Hands what has gathered to the inlet, and returns whether there was any.
