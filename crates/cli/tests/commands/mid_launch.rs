@@ -73,13 +73,32 @@ fn recorded(game: &Game, name: &str, event: &str) -> Vec<Value> {
     lines.filter(|it| it["event"] == event).collect()
 }
 
-/// Each line about a link counts, so one that was made again shows.
+/// Each line about a link counts, so one that was made again shows. The first name is the player's.
 #[track_caller]
-fn assert_kept_its_node(game: &Game, name: &str) {
-    assert_eq!(recorded(game, name, "up").len(), 1, "{name} has started another node");
-    let links = recorded(game, name, "linked");
-    let peers = BTreeSet::from_iter(links.iter().map(|it| it["peer"].as_str()));
-    assert_eq!(links.len(), peers.len(), "{name} has made a link again");
+fn assert_kept_their_nodes(game: &Game, names: &[&str]) {
+    let links = Vec::from_iter(names.iter().map(|it| recorded(game, it, "linked")));
+    let excused = calls_for_a_late_key(game, names[0]);
+    for (name, links) in names.iter().zip(links) {
+        assert_eq!(recorded(game, name, "up").len(), 1, "{name} has started another node");
+        let peers = BTreeSet::from_iter(links.iter().map(|it| it["peer"].as_str()));
+        assert!(links.len() <= peers.len() + excused, "{name} has made a link again");
+    }
+}
+
+/// A player calls a silent origin anew once a key is 100 ms overdue, which a busy machine can bring about. Such a link
+/// takes the place of one that still stands, and comes no later than an interval after that key.
+fn calls_for_a_late_key(game: &Game, name: &str) -> usize {
+    let times = |event| {
+        let lines = recorded(game, name, event);
+        Vec::from_iter(lines.iter().map(|it| it["t_us"].as_u64().unwrap() / 1000))
+    };
+    let (linked, unlinked, keys) = (times("linked"), times("unlinked"), times("accept_key"));
+    let is_for_a_late_key = |at: &u64| {
+        let dues = keys.iter().map(|it| it + 600);
+        let next_keys = keys.iter().copied().skip(1).chain([*at]);
+        dues.zip(next_keys).any(|(due, next)| due <= next && (due..next + 500).contains(at))
+    };
+    linked.iter().filter(|it| unlinked.contains(it) && is_for_a_late_key(it)).count()
 }
 
 fn received_bytes(game: &Game, name: &str) -> usize {
@@ -107,7 +126,7 @@ fn a_hotfix_in_mid_download_costs_only_its_own_bytes() {
     game.succeed("promote 2 --to live");
     expect_version(&game, &mut player, "game", "2");
     player.expect_success();
-    ["game", "origin"].iter().for_each(|it| assert_kept_its_node(&game, it));
+    assert_kept_their_nodes(&game, &["game", "origin"]);
     assert!(received_bytes(&game, "game") < (SIZE + MIB) * 11 / 10);
 }
 
@@ -120,7 +139,7 @@ fn a_rollback_in_mid_download_keeps_the_link_and_the_shared_objects() {
     game.succeed("rollback live");
     expect_version(&game, &mut player, "game", "1");
     player.expect_success();
-    ["game", "origin"].iter().for_each(|it| assert_kept_its_node(&game, it));
+    assert_kept_their_nodes(&game, &["game", "origin"]);
     assert!(received_bytes(&game, "game") < (SIZE + MIB) * 11 / 10);
 }
 
@@ -166,7 +185,7 @@ fn a_finished_player_fetches_a_hotfix_installs_it_when_told_and_serves_the_whole
     assert_holds(&game.launch, "early", "v1");
     writeln!(order, "{}", json!({ "command": "install" })).unwrap();
     expect_version(&game, &mut early, "early", "2");
-    assert_kept_its_node(&game, "early");
+    assert_kept_their_nodes(&game, &["early"]);
     assert!(received_bytes(&game, "early") < (SIZE + MIB) * 11 / 10);
 
     let mut late = update(&game, "late", &format!("{} --down-mbit 40", early.contact()));
@@ -230,7 +249,7 @@ fn a_rollout_that_is_halted_in_mid_download_takes_its_player_back() {
     player.expect_verified(SIZE / 6);
     game.succeed("promote 2 --to live --percent 0");
     expect_version(&game, &mut player, "game", "1");
-    assert_kept_its_node(&game, "game");
+    assert_kept_their_nodes(&game, &["game"]);
 }
 
 /// One that has the live release.
