@@ -24,8 +24,12 @@ const PROMPT: Duration = Duration::from_millis(900);
 /// While other datagrams get through, so many more handshakes must fail before UDP is blamed.
 const TRIES_AMID_LOSS: usize = 4;
 
-/// If a timer of ours is this late, we may have been too slow for a handshake, which takes more turns than a request by TCP.
+/// A turn of ours that takes this long is a pause.
 const LATENESS_MAX: Duration = Duration::from_millis(250);
+
+/// With so much time in pauses, we may have been too slow for a handshake, which takes more turns than a request by TCP.
+/// Less leaves time for a whole try.
+const PAUSED_MAX: Duration = Duration::from_secs(1);
 
 /// What was found at an origin's address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,12 +47,12 @@ pub enum Found {
 }
 
 pub(crate) async fn probe(host: &Host, swarm: usize, key: [u8; 32], at: SocketAddr) -> Found {
-    let mut was_late = false;
+    let mut paused = Duration::ZERO;
     let watch = async {
         loop {
             let since = Instant::now();
             sleep(LATENESS_MAX / 4).await;
-            was_late |= since.elapsed() > LATENESS_MAX;
+            paused += Some(since.elapsed()).filter(|it| *it > LATENESS_MAX).unwrap_or_default();
         }
     };
     let found = tokio::select! {
@@ -56,7 +60,7 @@ pub(crate) async fn probe(host: &Host, swarm: usize, key: [u8; 32], at: SocketAd
         never = watch => never,
         found = try_both_ways(host, swarm, key, at) => found,
     };
-    if found == Found::TcpOnly && was_late { Found::Origin } else { found }
+    if found == Found::TcpOnly && paused > PAUSED_MAX { Found::Origin } else { found }
 }
 
 async fn try_both_ways(host: &Host, swarm: usize, key: [u8; 32], at: SocketAddr) -> Found {

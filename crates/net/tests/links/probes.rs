@@ -93,6 +93,15 @@ async fn udp_is_not_blamed_by_a_machine_that_is_too_busy_to_shake_hands() {
     assert_eq!(probe(60_000, 0, "\r\n").await, Found::Origin);
 }
 
+#[tokio::test]
+async fn one_short_pause_does_not_hide_a_firewall() {
+    tokio::spawn(async {
+        sleep(Duration::from_millis(1500)).await;
+        std::thread::sleep(Duration::from_millis(260));
+    });
+    assert_eq!(probe(60_000, 0, "\r\n").await, Found::TcpOnly);
+}
+
 /// A probe asks an address whose relay it is, and so does a dial once UDP is in doubt.
 #[tokio::test]
 async fn no_mutated_answer_about_a_relays_owner_causes_a_panic() {
