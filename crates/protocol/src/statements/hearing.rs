@@ -281,9 +281,10 @@ impl Statements {
         }
         let (since, links) = (hearing.since, &self.links);
         let is_linked = |peer: &_| links.is_linked(peer, hearing.began_at);
+        // The answer may come on a link that the node had just made, for which our own call has given way.
         let is_awaited = |it: &&Origin| {
             !self.has_spoken(&it.key, since)
-                && (is_linked(&it.key) || !hearing.calls.has_tried(&it.key))
+                && (links.has_origin(&it.key) || !hearing.calls.has_tried(&it.key))
         };
         let awaited = self.cx.other_origins().filter(is_awaited);
         let wanted = Vec::from_iter(awaited.map(|it| (Target::Named(it.clone()), DIAL_TIME)));

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use patchswarm_protocol::Role;
 use patchswarm_protocol::statements::{Act, Answer, Heard, Order, Place, Why};
 use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::{Input, Role};
 use patchswarm_trust::{ChannelFile, Ledger, Servers, Word};
 
 use crate::HONEST;
@@ -244,6 +244,21 @@ fn only_an_origin_may_say_that_it_does_not_serve_the_release() {
         rig.drive(Duration::from_secs(9), serving(&held));
         assert_eq!((rig.cleared(), rig.why()), (None, Some(why)));
     }
+}
+
+#[test]
+fn a_game_is_not_kept_before_an_origin_that_is_linked_could_answer() {
+    let (mut rig, held) = following(Role::Player, HOUR_MS);
+    rig.link(ORIGIN);
+    rig.wait(Duration::from_millis(10));
+    rig.question(Act::Keep);
+    for _ in 0..10 {
+        rig.drive(Duration::from_millis(100), |_| Answer::Silent);
+        std::mem::take(&mut rig.dials).into_keys().for_each(|it| rig.give(Input::DialFailed(it)));
+    }
+    assert_eq!(rig.cleared(), None);
+    rig.hear_confirmed(ORIGIN, Some(&held), &held);
+    assert_eq!(rig.cleared(), Some(true));
 }
 
 #[test]
