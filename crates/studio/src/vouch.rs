@@ -109,7 +109,7 @@ fn latest_ledger(
 fn answer_of(origin: Origin, answers: &[(Origin, Answer<patchswarm_runtime::Receipt>)]) -> Told {
     let outcome = match answers.iter().find(|it| it.0 == origin).map(|it| &it.1) {
         Some(Answer::Given(receipt)) => match &receipt.lack {
-            Some(Lack::NotSaved) => Outcome::NotSaved,
+            Some(Lack::NotSaved | Lack::StillSaving) => Outcome::NotSaved,
             Some(Lack::Forked) => Outcome::Forked,
             _ if receipt.is_sure => Outcome::Receipt,
             _ => Outcome::Unsure,

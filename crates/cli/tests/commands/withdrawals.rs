@@ -72,6 +72,21 @@ fn an_origin_that_has_said_withdrawn_has_it_on_the_disk() {
     assert!(launch.has(&kept_by_origin(&launch)));
 }
 
+#[test]
+fn an_origins_slow_disk_is_waited_for() {
+    let launch = Launch::new(MIB, "--open");
+    let line = "origin pub/patch.manifest patch --key pub/origin-0.key --json --no-http";
+    let mut origin = launch.command(&format!("{line} --listen 127.0.0.1:{}", launch.port));
+    launch.preload(
+        &mut origin,
+        r#"int fsync(int file) { return access("slow", F_OK) ? 0 : sleep(2); }"#,
+    );
+    let mut origin = Process::spawn(origin);
+    origin.expect("started");
+    launch.write("slow", "");
+    launch.succeed(WITHDRAW);
+}
+
 /// The sync ends just after a link would have been closed, and before the next call.
 #[test]
 fn a_player_with_a_slow_disk_confirms_it_before_it_exits() {

@@ -1,7 +1,7 @@
 //! The studio's calls to the desks of a game's origins.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use patchswarm_net::Network;
@@ -13,7 +13,11 @@ use tokio::task::JoinSet;
 use super::delta::Delta;
 use super::line::{self, Link, Reach, Unanswered};
 use super::wire::{Ask, LedgerCopy, Reply, Request};
-use crate::{Error, Offer, OriginReport, Receipt};
+use crate::{Error, Lack, Offer, OriginReport, Receipt};
+
+/// An origin that is still saving an offer is asked again for this long. A save takes several syncs, and on a busy disk
+/// each can take seconds.
+const SAVING_MAX: Duration = Duration::from_secs(20);
 
 /// Links to a game's origins. Every method blocks, and asks all the origins at once; not for asynchronous code.
 ///
@@ -130,7 +134,7 @@ impl OriginCalls {
     /// whether an upload has come through.
     pub fn offer(&mut self, ledger: &Ledger, offer: Offer) -> Vec<(Origin, Answer<Receipt>)> {
         let (bytes, ledger) = (ledger.to_shared(), ledger.clone());
-        self.ask_for_receipts(move |call, link| {
+        self.ask_for_receipts(SAVING_MAX, move |call, link| {
             let last = call.offered.replace((link.clone(), bytes.clone()));
             if last.is_some_and(|last| Arc::ptr_eq(&last.0, link) && last.1 == bytes) {
                 return Some(Ask::Offer { ledger: None, offer });
@@ -149,7 +153,8 @@ impl OriginCalls {
     /// restarted meanwhile may have lost a change that came after the read.
     pub fn attest(&mut self, ledger: Option<&Ledger>) -> Vec<(Origin, Answer<Receipt>)> {
         let ledger = ledger.map(Ledger::to_shared);
-        self.ask_for_receipts(move |call, link| {
+        // An offer may follow, and a withdrawal must not wait for another origin's disk.
+        self.ask_for_receipts(Duration::ZERO, move |call, link| {
             let has_reported = call.reported_on.as_ref().is_some_and(|it| Arc::ptr_eq(it, link));
             has_reported.then(|| Ask::Attest { ledger: ledger.clone() })
         })
@@ -178,6 +183,7 @@ impl OriginCalls {
 
     fn ask_for_receipts(
         &mut self,
+        saving_max: Duration,
         request: impl Fn(&mut Call, &Arc<Link>) -> Option<Ask> + Clone + Send + Sync + 'static,
     ) -> Vec<(Origin, Answer<Receipt>)> {
         let read = |reply| match reply {
@@ -185,10 +191,16 @@ impl OriginCalls {
             Reply::Report { .. } | Reply::OtherGame => None,
         };
         self.for_each(|mut call| {
-            let request = request.clone();
+            let (request, began) = (request.clone(), Instant::now());
             async move {
-                let answer = call.ask(request, read).await;
-                (call, answer)
+                // The origin waits for its disk before each answer, which paces this loop.
+                loop {
+                    let answer = call.ask(&request, read).await;
+                    let lack = answer.given().and_then(|it| it.lack.as_ref());
+                    if lack != Some(&Lack::StillSaving) || began.elapsed() >= saving_max {
+                        return (call, answer);
+                    }
+                }
             }
         })
     }

@@ -68,6 +68,9 @@ pub enum Lack {
     /// It will take the ledger only from one of these sources, and none has it.
     #[error("it waits for its source to have the ledger{}", listed(.0))]
     NotUploaded(Vec<String>),
+    /// It goes by the ledger, and its disk has neither finished the save nor failed.
+    #[error("it is still saving the ledger; see to its disk")]
+    StillSaving,
 }
 
 fn listed(sources: &[String]) -> String {

@@ -304,7 +304,10 @@ impl GameKeeper {
             Err(NoReceipt::SourceLacksIt) if state.is_saved() => {
                 Lack::NotInSource(state.source_names())
             }
-            Ok(()) | Err(NoReceipt::SourceLacksIt) => Lack::NotSaved,
+            Ok(()) | Err(NoReceipt::SourceLacksIt) => match state.save_error {
+                Some(_) => Lack::NotSaved,
+                None => Lack::StillSaving,
+            },
             Err(NoReceipt::Forked | NoReceipt::OriginAdded) => Lack::Forked,
             Err(NoReceipt::NotHeld) if !state.sources.is_empty() => {
                 Lack::NotUploaded(state.source_names())

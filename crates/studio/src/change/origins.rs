@@ -144,7 +144,7 @@ impl Origins {
             let outcome = match lack {
                 None => Outcome::Receipt,
                 Some(Lack::NotHeld) => Outcome::NotHeld,
-                Some(Lack::NotSaved) => Outcome::NotSaved,
+                Some(Lack::NotSaved | Lack::StillSaving) => Outcome::NotSaved,
                 Some(Lack::Forked) => Outcome::Forked,
                 Some(Lack::Unsure) => Outcome::Unsure,
                 Some(Lack::NotInSource(sources)) => Outcome::AwaitsSource(sources),
