@@ -37,7 +37,8 @@ impl Mesh {
         dialled: bool,
     ) {
         if dialled {
-            self.dialler.got_through(cx, &peer);
+            let price = self.dialler.got_through(cx, &peer);
+            self.pay_for_answer(cx, price);
         }
         if let Some(address) = seen_at.filter(|_| dialled) {
             self.book.answered_from(&peer, address);

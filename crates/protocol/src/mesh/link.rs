@@ -62,6 +62,8 @@ pub(super) struct Link {
     /// When it last gave us a block or a stamp, and when it last took a block.
     pub(super) gave_at: Time,
     pub(super) took_at: Time,
+    /// When it last sent us a seal, and so took us for its way to an origin.
+    pub(super) sealed_at: Time,
     /// Introductions are taken only when asked for, so that nobody can flood the address book.
     pub(super) may_introduce: bool,
     /// Then only its near contacts are taken. A neighbour must not get to name our random ones too.
@@ -112,6 +114,7 @@ impl Link {
             is_given_up: false,
             gave_at: now,
             took_at: now,
+            sealed_at: now,
             may_introduce: dialled,
             was_asked_for_near: false,
             has_introduced: false,

@@ -18,6 +18,7 @@ use rand::RngExt;
 use super::dialling::{DIALS, SEEDERS_MAX, SEEDERS_WANTED, Want, period};
 use super::history::{History, Outcome, Urgency};
 use super::priority::Priority;
+use super::spending::Purpose;
 use super::{Link, Mesh, Needs};
 use crate::context::Context;
 use crate::time::Allowance;
@@ -181,7 +182,7 @@ impl Mesh {
             self.listed.set_round_trip(peer, cx.now - at);
         }
         self.listed.record(cx, peer, Outcome::Linked);
-        self.listed.regions[region].lost_at = None;
+        (self.listed.regions[region].lost_at, self.listed.outage.answered_at) = (None, cx.now);
         self.choose_region(cx);
         if cx.role == Role::Player && self.listed.ours == Some(region) {
             cx.send(id, Message::GetPeers);
@@ -202,13 +203,15 @@ impl Mesh {
             return;
         }
         self.choose_region(cx);
+        let purpose = if needs.route { Purpose::Rescue } else { needs.purpose() };
         while self.listed.pace.has(cx.now, DIALS, period(cx))
-            && let Some((region, seeder)) = self
-                .next_listed(cx, needs, &expelled)
+            && let Some(((region, seeder), price)) = self
+                .price(cx, purpose)
+                .and_then(|price| Some((self.next_listed(cx, needs, &expelled)?, price)))
                 .or_else(|| self.next_of_sweep(cx, needs, &expelled))
         {
             self.listed.pace.take(cx.now, DIALS, period(cx));
-            self.dialler.call(cx, seeder.key, Address::from(seeder.address), Want::Seeder);
+            self.dialler.call(cx, (seeder.key, Address::from(seeder.address)), Want::Seeder, price);
             let (_, history) =
                 self.listed.called.entry(seeder.key).or_insert((region, History::default()));
             history.reachable = true;

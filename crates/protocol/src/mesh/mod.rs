@@ -13,6 +13,8 @@
 //! | peers that may be [`stranded`], once each | the swarm is small |
 //! | everyone that it knows of, in turn | it is isolated, its timestamps have stopped, or its evidence gets no answer |
 //!
+//! All of these go by one rule for [`spending`], in which keys, proofs and blocks come before new links.
+//!
 //! An isolated peer dials everyone because it cannot tell whether its neighbours are honest: colluders
 //! could forward timestamps and hold back all evidence. For the same reason a peer counts as having no
 //! route while a timestamp shows log entries that no neighbour brings.
@@ -56,6 +58,7 @@ mod places;
 mod priority;
 mod public_address;
 mod region;
+mod spending;
 mod stranded;
 
 use std::collections::BTreeSet;
@@ -283,6 +286,9 @@ impl Mesh {
     pub(crate) fn heard(&mut self, cx: &Context, id: LinkId, message: &Message) {
         let Some(link) = self.links.get_mut(&id) else { return };
         (link.heard_at, link.is_given_up) = (cx.now, false);
+        if let Message::Seal(_) = message {
+            link.sealed_at = cx.now;
+        }
         self.book.introducers.received(&link.peer, || message.encoded_len());
     }
 

@@ -6,6 +6,7 @@ use patchswarm_trust::PeerId;
 use rand::RngExt;
 
 use super::history::{History, Outcome, Urgency};
+use super::spending::Purpose;
 use super::{Link, Mesh, Needs};
 use crate::context::Context;
 use crate::random::jitter;
@@ -138,8 +139,12 @@ impl Mesh {
         origins.for_each(|it| it.is_given_up |= cx.now - it.heard_at >= silence_max);
     }
 
-    /// The origin to dial now, if we lack one and it is due.
-    pub(super) fn next_origin(&mut self, cx: &mut Context, needs: Needs) -> Option<(PeerId, u8)> {
+    /// The origin to dial now, if we lack one and it is due, and the price.
+    pub(super) fn next_origin(
+        &mut self,
+        cx: &mut Context,
+        needs: Needs,
+    ) -> Option<(PeerId, u8, Duration)> {
         self.origins.keep_up(cx);
         let is_alone = self.count() == 0;
         let is_let_down = self.origins.spared_until.is_some() && needs.first_stamp;
@@ -175,7 +180,8 @@ impl Mesh {
         let wants_all = urgent && cx.now - self.origins.started_at > cx.interval / 4;
         // Origins that have room for us show that the swarm is small, and can afford a third.
         let is_small = self.origins.all.iter().any(is_linked) && !self.origins.any_is_full();
-        if have >= ORIGINS_WANTED + usize::from(is_small) && !wants_all && cx.role != Role::Origin {
+        let wanted = self.origins.all.len().min(ORIGINS_WANTED + usize::from(is_small));
+        if have >= wanted && !wants_all && cx.role != Role::Origin {
             return None;
         }
 
@@ -187,15 +193,22 @@ impl Mesh {
             false => (self.count() / super::LINKS_MIN).clamp(1, crowd_max) as u32,
         };
         let urgency = if urgent { Urgency::Urgent } else { Urgency::Calm };
-        let due = self.origins.all.iter().position(|origin| {
+        // Keys come first, so the only link to an origin costs nothing.
+        let price = |origin: &Origin| match self.links_to(&origin.peer).next() {
+            Some(_) => self.price(cx, Purpose::Search),
+            None => Some(Duration::ZERO),
+        };
+        let is_due = |(_, origin): &(usize, &Origin)| {
             origin.history.due_at(cx, urgency, crowd) <= cx.now
                 && !is_linked(origin)
                 && !cx.conduct.is_banned(cx.now, &origin.peer)
-        })?;
+        };
+        let mut due = self.origins.all.iter().enumerate().filter(is_due);
+        let (due, price) = due.find_map(|(at, origin)| Some((at, price(origin)?)))?;
         // Peers that lost an origin together must not all call it together.
         let at = cx.now + jitter(&mut cx.rng.mesh, cx.interval / 16) * crowd;
         let origin = &mut self.origins.all[due];
         origin.history.record(at, Outcome::Silent);
-        Some((origin.peer, origin.index))
+        Some((origin.peer, origin.index, price))
     }
 }

@@ -320,7 +320,6 @@ fn a_player_whose_every_region_fails_calls_the_origins_in_good_time() {
 /// A handshake and the log of culprits must still fit into the two intervals.
 /// See journal/bugs/players-that-lose-every-region-hear-of-a-polluter-late.md.
 #[test]
-#[should_panic(expected = "known issue: the origins were spared for too long")]
 fn a_player_whose_every_region_fails_calls_the_origins_within_an_interval_and_a_half() {
     let launch = launch();
     let late = Vec::from_iter((10..30).filter(|&name| {
@@ -329,7 +328,7 @@ fn a_player_whose_every_region_fails_calls_the_origins_within_an_interval_and_a_
         run_through_a_crash(&mut rig, 15, |_| false);
         !has_called_an_origin(&rig)
     }));
-    assert!(late.is_empty(), "known issue: the origins were spared for too long by {late:?}");
+    assert!(late.is_empty(), "the origins were spared for too long by {late:?}");
 }
 
 /// How many of thirty players call an origin as they start, if the game has so many origins.
@@ -349,14 +348,10 @@ fn first_callers(origins: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lone origin was not spared")]
 fn a_long_list_spares_a_lone_origin_as_it_does_two() {
     let [of_two, of_one] = [2, 1].map(first_callers);
     assert!(of_two <= 15, "{of_two}");
-    assert!(
-        of_one <= 15,
-        "known issue: a lone origin was not spared: {of_one}, and {of_two} of two"
-    );
+    assert!(of_one <= 15, "{of_one}, and {of_two} of two");
 }
 
 /// A seeder's links to the hundred others, a minute after its origin was away for so many intervals.
@@ -395,14 +390,10 @@ fn links_after_an_outage(intervals: u32) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a seeder kept the links of an outage")]
 fn a_seeder_sheds_the_links_of_an_outage_once_an_origin_is_back() {
     let [usual, after] = [0, 25].map(links_after_an_outage);
     assert!(usual <= 25, "{usual}");
-    assert!(
-        after <= 50,
-        "known issue: a seeder kept the links of an outage: {after}, and not {usual}"
-    );
+    assert!(after <= usual.max(6), "{after}, and not {usual}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What a player does when its region's seeders fail together. See journal/a-region-that-fails.md.
 //!
 //! Thousands of others lose them in the same instant. So it moves at once, to a region that its ticket
-//! picks, and gives the seeders there time to bring a stamp before it calls the origins.
+//! picks. If the seeders there answer, it gives them time to bring a stamp before it calls the origins.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::{Role, Time};
 
 /// With a stamp late, our seeders have failed if none has been heard for one part in so many of an interval.
+/// The next region's have as long to answer, or two round trips.
 const SILENCE_PER_INTERVAL: u32 = 5;
 
 /// One silent seeder says nothing of its region.
@@ -25,7 +26,10 @@ const SPARING: (Range<f64>, Duration) = (0.5..1.0, Duration::from_secs(5));
 pub(super) struct Outage {
     /// We have moved since the last stamp. If that brought none, the seeders were not at fault.
     has_moved: bool,
+    moved_at: Time,
     spares_until: Time,
+    /// When a listed seeder last answered a dial, if only to say that it was full.
+    pub(super) answered_at: Time,
 }
 
 impl Mesh {
@@ -64,13 +68,20 @@ impl Mesh {
             self.listed.ours != Some(ours) && self.is_down(cx, &self.listed.regions[ours]);
         if is_leaving && !std::mem::replace(&mut self.listed.outage.has_moved, true) {
             let span = cx.interval.min(SPARING.1).mul_f64(cx.rng.mesh.random_range(SPARING.0));
-            self.listed.outage.spares_until = cx.now + span;
+            (self.listed.outage.moved_at, self.listed.outage.spares_until) =
+                (cx.now, cx.now + span);
         }
     }
 
     /// Whether we have just left a region that failed, and call no origin yet.
     pub(in crate::mesh) fn is_moving(&self, cx: &Context) -> bool {
-        cx.now < self.listed.outage.spares_until
+        let Outage { moved_at, spares_until, answered_at, .. } = self.listed.outage;
+        let round_trip = self.listed.ours.and_then(|it| self.listed.regions[it].round_trip);
+        let wait = (round_trip.unwrap_or_default() * 2).max(cx.interval / SILENCE_PER_INTERVAL);
+        cx.now < spares_until
+            && (cx.now - moved_at < wait
+                || answered_at >= moved_at
+                || self.own_seeders().any(|link| link.heard_at >= moved_at))
     }
 
     /// The region to take while one that is nearer than the `nearest` that answers is down. It has the seeder at

@@ -1,25 +1,28 @@
 //! With no origin to name others, a peer whose own seeders fail it goes through the whole list.
 
+use std::time::Duration;
+
 use patchswarm_trust::{ListedSeeder, PeerId};
 
-use super::{Mesh, Needs, SEEDERS_MAX};
+use super::{Mesh, Needs, Purpose, SEEDERS_MAX};
 use crate::context::Context;
 
 impl Mesh {
-    /// The next seeder of the whole list to call, with its region. The regions take turns, since one
+    /// The next seeder of the whole list to call, with its region and its price. The regions take turns, since one
     /// may be down as a whole, and each peer begins at a place of its own.
     pub(super) fn next_of_sweep(
         &mut self,
         cx: &Context,
         needs: Needs,
         expelled: impl Fn(&PeerId) -> bool,
-    ) -> Option<(usize, ListedSeeder)> {
+    ) -> Option<((usize, ListedSeeder), Duration)> {
         let is_failed =
             || needs.starved || self.listed.regions.iter().all(|it| self.is_down(cx, it));
         (needs.route && is_failed()).then_some(())?;
         let held = self.own_seeders().count();
         (held < SEEDERS_MAX && self.dialler.full_seeders.may_call(cx, needs.shortage, held))
             .then_some(())?;
+        let price = self.price(cx, Purpose::Search)?;
 
         let regions = cx.manifest.seeders()?.regions();
         let start = usize::from(u16::from_be_bytes(*cx.id.0.first_chunk()?));
@@ -36,7 +39,7 @@ impl Mesh {
         let found = steps.clone().filter_map(at).find(|(.., seeder)| is_due(seeder));
         self.listed.swept = found.map_or(steps.end, |(step, ..)| step + 1);
         let (_, region, seeder) = found?;
-        Some((self.adopt(cx, region, seeder), seeder))
+        Some(((self.adopt(cx, region, seeder), seeder), price))
     }
 
     /// Makes the seeder one of our own for as long as it is called or linked. Returns the region that
