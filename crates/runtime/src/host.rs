@@ -87,6 +87,10 @@ impl Host {
         })))
     }
 
+    pub(crate) fn is_lasting(&self) -> bool {
+        self.0.is_lasting
+    }
+
     pub(crate) fn runtime(&self) -> &Runtime {
         self.0.runtime.as_ref().expect("only a drop takes it")
     }

@@ -237,10 +237,11 @@ impl Options {
     }
 
     /// Whether the node runs in the packet loop. A source's has a thread of its own, so that neither a crowd nor
-    /// another patch holds up a stamp. But that costs a slow seeder twice the processor time.
+    /// another patch holds up a stamp. But that costs a slow seeder twice the processor time. A lasting host's releases
+    /// are of one game, and so share a node anyway.
     pub(crate) fn runs_in_the_loop(&self) -> bool {
         const FAST_SEEDER: u64 = 1_000_000_000;
-        self.host.is_none()
+        self.host.as_ref().is_none_or(Host::is_lasting)
             && match self.part {
                 Part::Player { .. } => true,
                 Part::Seeder { .. } => self.limits.up.is_some_and(|limit| limit < FAST_SEEDER),
