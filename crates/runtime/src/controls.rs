@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use patchswarm_trust::{PeerId, SeederList, Ticket};
 use tokio::sync::watch;
 
-use crate::{Error, Goal, Limits, Manners, check_rates};
+use crate::{Changes, Error, Goal, Limits, Manners, check_rates};
 
-/// Steers a [`Peer`](crate::Peer) from any thread. No call waits, and after the end none matters.
+/// Steers a [`Peer`](crate::Peer) from any thread. No order waits, and after the end none matters.
 #[derive(Clone, Debug)]
 pub struct Controls(
     watch::Sender<Wishes>,
@@ -198,9 +198,10 @@ impl Controls {
     /// Earlier ones are kept, so that one for another release cannot displace the one that is awaited.
     pub fn set_ticket(&self, ticket: Ticket) {
         let mut tickets = self.2.lock().unwrap_or_else(PoisonError::into_inner);
-        if !tickets.contains(&ticket) {
-            tickets.push(ticket);
-        }
+        let is_new = !tickets.contains(&ticket);
+        tickets.extend(is_new.then_some(ticket));
+        drop(tickets);
+        self.0.send_if_modified(|_| is_new);
     }
 
     /// All that have been [set](Self::set_ticket).
@@ -243,6 +244,16 @@ impl Controls {
     /// Whether [`stop`](Self::stop) or [`cancel`](Self::cancel) has been called.
     pub fn is_stopped(&self) -> bool {
         self.wishes().stop
+    }
+
+    /// Blocks for this long, or until a stop. Says whether the whole time has passed.
+    pub fn sleep(&self, time: Duration) -> bool {
+        !self.changes().wait_until(time, || self.is_stopped())
+    }
+
+    /// Every order from now on.
+    pub fn changes(&self) -> Changes {
+        Changes::of(self.0.subscribe())
     }
 
     /// Whether [`cancel`](Self::cancel) has been called.

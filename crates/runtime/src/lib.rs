@@ -46,6 +46,7 @@
     allow(clippy::disallowed_methods, reason = "a test may take a failed look for an absent file")
 )]
 
+mod changes;
 mod clock;
 mod code;
 mod controls;
@@ -91,6 +92,7 @@ mod watched_file;
 mod web;
 mod workers;
 
+pub use changes::{Bell, Changes};
 pub use code::Code;
 pub use controls::{Controls, on_stop_signal};
 pub use copying::{copy_patch, count_beside_copies};

@@ -29,8 +29,8 @@ const PAUSES: (Duration, Duration) = (Duration::from_secs(2), Duration::from_sec
 const RENEW_WITHIN: Duration = Duration::from_secs(3 * 24 * 3600);
 const RENEWAL_PAUSE: Duration = Duration::from_secs(6 * 3600);
 
-/// How soon the wait for a ticket notices a stop, and how soon the background's thread does.
-const POLLS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
+/// How soon the wait for a ticket notices a stop.
+const POLL: Duration = Duration::from_millis(20);
 
 /// Whether the studio lets an update of this release go on with no ticket.
 pub fn may_use_the_cdn_without_a_ticket(manifest: &Manifest) -> bool {
@@ -143,7 +143,7 @@ impl Seeker {
                 );
                 reports.send(Report::NoTicket { uses_cdn: false, message });
                 // A crowd that was turned away together must not come back together.
-                self.sleep(PAUSES.0.mul_f64(rand::random_range(0.25..0.5)));
+                self.controls.sleep(PAUSES.0.mul_f64(rand::random_range(0.25..0.5)));
                 self.ask(&token, PATIENCE.saturating_sub(since.elapsed()))?
             }
             given => given?,
@@ -157,7 +157,7 @@ impl Seeker {
         let ((answer, first), since, own) = (mpsc::channel(), Instant::now(), self.clone());
         spawn(move || own.keep_asking(&answer)).map_err(Error::System)?;
         while !self.controls.is_stopped() {
-            match first.recv_timeout(POLLS.0) {
+            match first.recv_timeout(POLL) {
                 Ok(given) => return given,
                 Err(RecvTimeoutError::Timeout) if since.elapsed() < HEAD_START => {}
                 Err(_) => return Err(ServiceError::Slow.into()),
@@ -179,7 +179,8 @@ impl Seeker {
             if let Some(ticket) = ticket {
                 self.controls.set_ticket(ticket.clone());
                 return self.keep_renewing(ticket);
-            } else if is_final || !self.sleep(pause.mul_f64(rand::random_range(1.0..1.5))) {
+            } else if is_final || !self.controls.sleep(pause.mul_f64(rand::random_range(1.0..1.5)))
+            {
                 return;
             }
             pause = (pause * 2).min(PAUSES.1);
@@ -201,7 +202,7 @@ impl Seeker {
             // Tickets expire at midnight, and their holders must not all ask at once.
             let due_in = left.saturating_sub(RENEW_WITHIN);
             let due_in = due_in + due_in.min(RENEWAL_PAUSE).mul_f64(rand::random());
-            if !self.sleep(due_in.max(pause_min)) {
+            if !self.controls.sleep(due_in.max(pause_min)) {
                 return;
             }
             (ticket, pause_min) = match self.ask_once() {
@@ -211,15 +212,6 @@ impl Seeker {
                 given => (given.unwrap_or(ticket), RENEWAL_PAUSE),
             };
         }
-    }
-
-    /// Says whether the peer still runs.
-    fn sleep(&self, time: Duration) -> bool {
-        let since = Instant::now();
-        while !self.controls.is_stopped() && since.elapsed() < time {
-            thread::sleep(POLLS.1.min(time.saturating_sub(since.elapsed())));
-        }
-        !self.controls.is_stopped()
     }
 }
 

@@ -10,13 +10,12 @@ use patchswarm_runtime::{Controls, GameKeeper, Keepers};
 use patchswarm_store::{Settings, Store};
 use patchswarm_trust::Ledger;
 
-/// How soon an origin that awaits attestation is noticed.
-const CHECK_EVERY: Duration = Duration::from_millis(50);
 const READ_EVERY: Duration = Duration::from_secs(1);
 
 /// Runs until the controls are stopped.
 pub(crate) fn watch(keepers: &Keepers, settings: &Path, controls: &Controls) {
     let (mut has_warned, mut due) = (false, Instant::now());
+    let mut changes = keepers.changes().and(controls.changes());
     while !controls.is_stopped() {
         let mut waiting = keepers.all();
         waiting.retain(GameKeeper::awaits_attestation);
@@ -30,7 +29,7 @@ pub(crate) fn watch(keepers: &Keepers, settings: &Path, controls: &Controls) {
             }
             due = Instant::now() + READ_EVERY;
         }
-        std::thread::sleep(CHECK_EVERY);
+        changes.wait(if waiting.is_empty() { READ_EVERY } else { due - Instant::now() });
     }
 }
 

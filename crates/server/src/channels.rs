@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
-use patchswarm_runtime::file_name_of;
+use patchswarm_runtime::{Bell, Changes, file_name_of};
 
 /// The paths or URLs of the channels to follow. Clones share the list, which may grow while the server runs.
 #[derive(Clone, Debug, Default)]
@@ -12,6 +12,7 @@ pub struct Channels {
     /// A channel keeps its place. The first is the one that is shown, and that the server's node calls others under.
     places: Arc<Mutex<BTreeMap<usize, PathBuf>>>,
     is_live_first: bool,
+    has_grown: Bell,
 }
 
 impl Channels {
@@ -34,8 +35,13 @@ impl Channels {
                     false => all.keys().next_back().map_or(1, |last| last + 1),
                 };
                 all.insert(place, location);
+                self.has_grown.ring();
             }
         }
+    }
+
+    pub(crate) fn changes(&self) -> Changes {
+        self.has_grown.changes()
     }
 
     /// In the order of their places.
@@ -59,6 +65,6 @@ impl Channels {
 impl From<Vec<PathBuf>> for Channels {
     fn from(locations: Vec<PathBuf>) -> Self {
         let places = Mutex::new(locations.into_iter().enumerate().collect());
-        Self { places: Arc::new(places), is_live_first: false }
+        Self { places: Arc::new(places), ..Self::default() }
     }
 }

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use patchswarm_monitor::{Monitor, Site};
 use patchswarm_runtime::files::{self, Lock};
 use patchswarm_runtime::{
-    Controls, GameKeeper, KeeperSetup, Keepers, Loaded, Loader, Options, Part, Peer, Report,
-    amended_manifest, claim_state, move_records,
+    Bell, Changes, Controls, GameKeeper, KeeperSetup, Keepers, Loaded, Loader, Options, Part, Peer,
+    Report, amended_manifest, claim_state, move_records,
 };
 use patchswarm_trust::{Game, Identity, PatchId};
 
@@ -21,8 +21,11 @@ use crate::sources::Sources;
 use crate::state::inner_state;
 use crate::{Config, Error, Event, import, lock, readers};
 
-/// How soon an order or a changed ledger is acted on.
+/// Between looks at a release that is starting or ending.
 pub(crate) const TICK: Duration = Duration::from_millis(50);
+
+/// Otherwise an order, a ledger or a read is what wakes a server. This is for what only time changes, such as a retry.
+const REST: Duration = Duration::from_secs(1);
 
 /// A node ends with its last release, and its links with it. So a release that is dropped waits this long for a
 /// successor that is starting. One that must first be copied for longer is not worth serving the old one meanwhile.
@@ -42,7 +45,7 @@ pub(crate) trait Catalog: Sync {
     /// Serves one release, until its controls are stopped or it has failed for good.
     fn serve(&self, serving: &Serving);
 
-    /// Called at each tick, once the `running` releases are known.
+    /// Called at each look, once the `running` releases are known.
     fn tidy(&self, running: &BTreeSet<PatchId>);
 }
 
@@ -78,6 +81,7 @@ pub(crate) struct Serving {
     steered: Mutex<Vec<Controls>>,
     /// Whether its first peer has started, or the first try at one has ended.
     has_begun: AtomicBool,
+    has_ended: AtomicBool,
 }
 
 /// Where a server keeps what it knows.
@@ -169,10 +173,13 @@ impl<'a> Server<'a> {
             self.spawn(scope, || crate::attesting::watch(&self.keepers, settings, &self.controls));
         }
         let mut running = BTreeMap::<PatchId, (Arc<Serving>, ScopedJoinHandle<()>)>::new();
-        let mut steady_at = Instant::now();
+        let (mut steady_at, mut was_changing, ended) = (Instant::now(), false, Bell::default());
+        let mut changes = self.changes().and(self.owner.changes()).and(ended.changes());
         loop {
             self.owner.copy_all_but_a_cancel_to(&self.controls);
-            running.retain(|_, (_, thread)| !thread.is_finished());
+            running.retain(|_, (it, thread)| {
+                !it.has_ended.load(Ordering::Acquire) && !thread.is_finished()
+            });
             if self.controls.is_stopped() && running.is_empty() {
                 return;
             }
@@ -187,7 +194,8 @@ impl<'a> Server<'a> {
                 running.get(patch).is_some_and(|(it, _)| it.has_begun.load(Ordering::Relaxed))
             };
             let is_changing = !listed.is_empty() && !listed.iter().any(has_begun);
-            steady_at = if is_changing { steady_at } else { Instant::now() };
+            steady_at = if is_changing && was_changing { steady_at } else { Instant::now() };
+            was_changing = is_changing;
             let awaits_successor = is_changing && steady_at.elapsed() < SUCCESSOR_WAIT;
             for (it, _) in running.values() {
                 let stays = awaits_successor && has_begun(&it.patch);
@@ -196,21 +204,44 @@ impl<'a> Server<'a> {
             let patches = |running: &BTreeMap<_, _>| running.keys().copied().collect();
             if !self.controls.is_stopped() {
                 for patch in catalog.due(&patches(&running)) {
-                    let serving = Arc::new(Serving::new(patch, &self.controls));
-                    let own = serving.clone();
-                    let thread = self.spawn(scope, move || catalog.serve(&own));
-                    running.extend(thread.map(|it| (patch, (serving, it))));
+                    running.extend(
+                        self.start(scope, catalog, patch, ended.clone()).map(|it| (patch, it)),
+                    );
                 }
             }
             catalog.tidy(&patches(&running));
-            thread::sleep(if self.controls.is_stopped() { TICK / 10 } else { TICK });
+            let is_settled = !is_changing && running.keys().eq(&listed);
+            changes.wait(if is_settled { REST } else { TICK });
         }
+    }
+
+    /// Serves a release on a thread of its own, which says when it has `ended`.
+    fn start<'scope>(
+        &self,
+        scope: &'scope Scope<'scope, '_>,
+        catalog: &'scope impl Catalog,
+        patch: PatchId,
+        ended: Bell,
+    ) -> Option<(Arc<Serving>, ScopedJoinHandle<'scope, ()>)> {
+        let serving = Arc::new(Serving::new(patch, &self.controls));
+        let own = serving.clone();
+        let thread = self.spawn(scope, move || {
+            catalog.serve(&own);
+            own.has_ended.store(true, Ordering::Release);
+            ended.ring();
+        })?;
+        Some((serving, thread))
+    }
+
+    /// Each order, each read of a source, and all that a keeper learns.
+    pub(crate) fn changes(&self) -> Changes {
+        self.controls.changes().and(self.keepers.changes())
     }
 
     fn scrub(&self) {
         while !self.controls.is_stopped() {
             self.keepers.all().iter().for_each(GameKeeper::scrub);
-            sleep(SCRUB_EVERY, &self.controls);
+            self.controls.sleep(SCRUB_EVERY);
         }
     }
 
@@ -303,7 +334,13 @@ impl Serving {
     fn new(patch: PatchId, server: &Controls) -> Self {
         let controls = Controls::default();
         server.copy_to(&controls);
-        Self { patch, controls, steered: Mutex::default(), has_begun: false.into() }
+        Self {
+            patch,
+            controls,
+            steered: Mutex::default(),
+            has_begun: false.into(),
+            has_ended: false.into(),
+        }
     }
 
     /// From now on these get the owner's orders too.
@@ -365,12 +402,4 @@ pub(crate) fn options(
     }
     let surveys = options.surveys || config.http.wants_surveys(config.role());
     Ok(Options { state, surveys, ..options })
-}
-
-/// Ends early at a stop.
-pub(crate) fn sleep(time: Duration, controls: &Controls) {
-    let since = Instant::now();
-    while since.elapsed() < time && !controls.is_stopped() {
-        thread::sleep(TICK);
-    }
 }

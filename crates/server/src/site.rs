@@ -11,7 +11,7 @@ use patchswarm_trust::Game;
 
 use crate::named::{NamedGame, inside};
 use crate::readers::LedgerFile;
-use crate::server::{Server, sleep};
+use crate::server::Server;
 use crate::sources::name_of;
 use crate::{Error, lock};
 
@@ -76,7 +76,7 @@ impl NamedGame {
             if std::mem::replace(&mut *lock(&self.0.trouble), trouble.clone()) != trouble {
                 trouble.inspect(|reason| tracing::warn!(reason, "cannot read the game's ledger"));
             }
-            sleep(READ_EVERY, controls);
+            controls.sleep(READ_EVERY);
         }
     }
 

@@ -28,9 +28,6 @@ use crate::{Error, OriginConfig, lock};
 /// An origin is unsure for a moment after each start, which is no news.
 const DOUBT_UNLOGGED_MAX: Duration = Duration::from_secs(1);
 
-/// How soon a reader notices that a read is wanted out of turn.
-const ROUND_CHECK: Duration = Duration::from_millis(25);
-
 pub(crate) struct Sources {
     keepers: Keepers,
     is_origin: bool,
@@ -158,11 +155,7 @@ impl Sources {
             if !read(round) {
                 return;
             }
-            let since = Instant::now();
-            while since.elapsed() < pause && !controls.is_stopped() && self.keepers.round() == round
-            {
-                std::thread::sleep(ROUND_CHECK);
-            }
+            self.keepers.await_round_after(round, controls, pause);
         }
     }
 

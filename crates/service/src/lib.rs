@@ -43,7 +43,7 @@ mod tally;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use patchswarm_runtime::Controls;
 
@@ -53,7 +53,7 @@ pub use crate::messages::parse_region;
 pub use crate::operator::Operator;
 pub use crate::serving::{Event, Hosting, Seeding, Serving};
 
-/// How soon a thread notices a stop.
+/// Between looks at a start that is under way.
 const TICK: Duration = Duration::from_millis(100);
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -70,10 +70,7 @@ fn repeat(
     let controls = controls.clone();
     let run = move || {
         while !controls.is_stopped() {
-            let (pause, since) = (work(), Instant::now());
-            while since.elapsed() < pause && !controls.is_stopped() {
-                thread::sleep(TICK);
-            }
+            controls.sleep(work());
         }
     };
     thread::Builder::new().name(name.into()).spawn(run).map(drop).map_err(Error::system)

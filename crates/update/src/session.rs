@@ -116,12 +116,6 @@ fn load(by: &Manifest, patch: PatchId, controls: &Controls) -> Option<Manifest> 
             Ok(manifest) => return Some(manifest),
             Err(error) => tracing::debug!(%error, "a rollout's other release is not shared yet"),
         }
-        let since = Instant::now();
-        while since.elapsed() < RETRY_PAUSE {
-            if controls.is_stopped() {
-                return None;
-            }
-            thread::sleep(Duration::from_millis(250));
-        }
+        controls.sleep(RETRY_PAUSE).then_some(())?;
     }
 }

@@ -3,7 +3,6 @@
 //! A sharer reads only the updater's own folder, and begins only once an origin or the store has confirmed the release.
 
 use std::path::Path;
-use std::thread;
 use std::time::Duration;
 
 use patchswarm_runtime::{self as runtime, Controls};
@@ -12,7 +11,7 @@ use patchswarm_trust::PatchId;
 use crate::install::{Disk, Download, Pace, Profile, Supply, remember, shared_objects};
 use crate::locking::{SharingLock, kept_within};
 use crate::session::Session;
-use crate::swarm::Swarm;
+use crate::swarm::{REST, Swarm};
 use crate::switching::watched;
 use crate::{Error, Options, Release, Target, origins, updater};
 
@@ -21,8 +20,6 @@ const DEFAULT_DISK_DIVISOR: u64 = 10;
 
 /// A small game's default budget must outlast the messages of a long stay.
 const DEFAULT_UPLOAD_MIN: u64 = 1_000_000_000;
-
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// What a player gives to others. By default sharing is on, within the default caps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -151,9 +148,9 @@ fn serve(disk: &Disk, options: &Options, pace: &Pace, session: &Session) -> Resu
     };
     swarm.note_ready();
     swarm.serve(&objects)?;
-    let mut served = Ok(());
+    let (mut served, mut changes) = (Ok(()), swarm.changes());
     while served.is_ok() && swarm.is_running() {
-        thread::sleep(LOOK_EVERY);
+        changes.wait(REST);
         served = swarm.ensure_live();
     }
     let ended = swarm.finish();

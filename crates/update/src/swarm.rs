@@ -2,15 +2,17 @@
 
 use std::io;
 use std::num::NonZero;
+use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{
-    self as runtime, Act, Asker, Controls, Ending, Part, Peer, Selected, UnconfirmedReason,
+    self as runtime, Act, Asker, Bell, Changes, Controls, Ending, Part, Peer, Selected,
+    UnconfirmedReason,
 };
 use patchswarm_trust::{Manifest, UnlockKey};
 
@@ -29,6 +31,9 @@ const STARVED_ALONE_AFTER: u32 = 4;
 
 /// After its first question, a way back that has no confirmation asks for so long before the live release is tried again.
 const WAY_BACK_ROUND: Duration = Duration::from_secs(30);
+
+/// An order or a report ends a wait. This is for what only time changes, and for a ledger that no report tells of.
+pub(crate) const REST: Duration = Duration::from_millis(500);
 
 pub(crate) struct Swarm<'a> {
     options: runtime::Options,
@@ -74,6 +79,8 @@ struct Heard {
     keys_at: Arc<Mutex<Option<Instant>>>,
     /// Whether a peer has reported its progress.
     has_reported: Arc<AtomicBool>,
+    /// Rings after each of a peer's reports, and at its end.
+    bell: Bell,
 }
 
 /// A time in which no block has come from any source.
@@ -136,6 +143,9 @@ struct Running {
     controls: Controls,
     /// The peer's reports that are for us and not for our owner.
     reports: Receiver<runtime::Report>,
+    /// See [`Swarm::changes`].
+    changes: Changes,
+    has_ended: Arc<AtomicBool>,
     thread: JoinHandle<Result<Ending, runtime::Error>>,
 }
 
@@ -176,7 +186,14 @@ impl<'a> Swarm<'a> {
     }
 
     pub(crate) fn is_running(&self) -> bool {
-        self.running.as_ref().is_some_and(|running| !running.thread.is_finished())
+        self.running
+            .as_ref()
+            .is_some_and(|it| !it.has_ended.load(Ordering::Acquire) && !it.thread.is_finished())
+    }
+
+    /// The owner's orders, and the reports and the end of any peer.
+    pub(crate) fn changes(&self) -> Changes {
+        self.pace.controls.changes().and(self.heard.bell.changes())
     }
 
     /// The release, under all that has been heard.
@@ -351,9 +368,29 @@ impl<'a> Swarm<'a> {
 
     fn join(&mut self) -> Result<(), Error> {
         let Some(Running { thread, asker, .. }) = self.running.take() else { return Ok(()) };
-        let ended = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        let ended = thread.join().unwrap_or_else(|panic| panic::resume_unwind(panic));
         ended.map_err(Error::from).and(self.follow(asker.take_manifest()))
     }
+}
+
+/// Passes the `owner`'s orders on to the `peer` for as long as the `work` lasts.
+fn steered(owner: &Controls, peer: &Controls, work: impl FnOnce()) -> io::Result<()> {
+    let (end, has_ended) = (Bell::default(), AtomicBool::new(false));
+    let mut changes = owner.changes().and(end.changes());
+    owner.copy_all_but_a_cancel_to(peer);
+    let steer = || {
+        changes.wait_until(Duration::MAX, || {
+            owner.copy_all_but_a_cancel_to(peer);
+            has_ended.load(Ordering::Acquire)
+        })
+    };
+    thread::scope(|scope| {
+        thread::Builder::new().spawn_scoped(scope, steer)?;
+        let worked = panic::catch_unwind(AssertUnwindSafe(work));
+        has_ended.store(true, Ordering::Release);
+        end.ring();
+        worked.map_err(|it| panic::resume_unwind(it))
+    })
 }
 
 fn is_new(reason: runtime::MirrorReason, told: &Mutex<Vec<runtime::MirrorReason>>) -> bool {
@@ -406,16 +443,8 @@ impl Supply for Swarm<'_> {
         self.received.push(received.clone());
         let (reasons, heard) = (self.mirror_reasons.clone(), self.heard.clone());
         let pass_on = move || {
-            let (controls, (alive, ended)) = (peer.controls().clone(), mpsc::channel::<()>());
-            let (owner, mut reporting) = (&pace.controls, None);
-            let steer = move || {
-                while ended.recv_timeout(POLL) == Err(RecvTimeoutError::Timeout) {
-                    owner.copy_all_but_a_cancel_to(&controls);
-                }
-            };
-            pace.controls.copy_all_but_a_cancel_to(peer.controls());
-            thread::scope(|scope| {
-                thread::Builder::new().spawn_scoped(scope, steer)?;
+            let (controls, mut reporting) = (peer.controls().clone(), None);
+            steered(&pace.controls, &controls, || {
                 while let Some(report) = peer.next_report() {
                     // The heartbeat goes on while the peer waits for its ticket.
                     if !matches!(report, runtime::Report::NoTicket { .. }) {
@@ -435,14 +464,20 @@ impl Supply for Swarm<'_> {
                         runtime::Report::MirrorUsed { reason } if !is_new(reason, &reasons) => {}
                         _ => (pace.tell)(Report::Peer(Box::new(report))),
                     }
+                    heard.bell.ring();
                 }
-                drop(alive);
-                Ok(())
             })
             .map_err(runtime::Error::System)?;
             peer.wait()
         };
-        let thread = thread::Builder::new().name("reports".into()).spawn(pass_on);
+        let (changes, has_ended) = (self.changes(), Arc::new(AtomicBool::new(false)));
+        let (bell, ends) = (self.heard.bell.clone(), has_ended.clone());
+        let thread = thread::Builder::new().name("reports".into()).spawn(move || {
+            let ended = pass_on();
+            ends.store(true, Ordering::Release);
+            bell.ring();
+            ended
+        });
         let thread = thread.map_err(runtime::Error::System)?;
         let is_short_of_disk = download.held_max.is_some();
         let preloads = if self.awaits_key { download.generations.clone() } else { Vec::new() };
@@ -453,6 +488,8 @@ impl Supply for Swarm<'_> {
             asker,
             controls,
             reports,
+            changes,
+            has_ended,
             thread,
         });
         Ok(())
@@ -470,14 +507,15 @@ impl Supply for Swarm<'_> {
     fn news(&mut self, is_idle: bool) -> Result<News, Error> {
         self.ensure_live()?;
         self.running.as_ref().map(|it| it.asker.ensure_not_refused()).transpose()?;
-        let (mut news, mut wait) = (News::default(), if is_idle { POLL } else { Duration::ZERO });
+        let mut news = News::default();
+        self.running.iter_mut().for_each(|it| _ = it.changes.wait(REST * u32::from(is_idle)));
         while let Some(running) = self.running.as_ref().filter(|_| !news.is_saved) {
-            match running.reports.recv_timeout(std::mem::take(&mut wait)) {
+            match running.reports.try_recv() {
                 Ok(runtime::Report::Decoded { generation }) => news.decoded.push(generation),
                 Ok(runtime::Report::Saved { .. }) => news.is_saved = true,
                 Ok(_) => {}
-                Err(RecvTimeoutError::Timeout) => break,
-                Err(RecvTimeoutError::Disconnected) => {
+                Err(TryRecvError::Empty) => break,
+                Err(TryRecvError::Disconnected) => {
                     return self.join().and(Err(Error::Stopped));
                 }
             }

@@ -14,6 +14,7 @@ use super::answers::{Lack, Offer, OriginReport};
 use super::disk::{self, Disk};
 use super::sources::{Source, SourceRead, Watched};
 use super::{KeeperSetup, Keepers, lock};
+use crate::Bell;
 
 /// A full disk is no reason to stop, and may not stay full.
 const RETRY_EVERY: Duration = Duration::from_secs(1);
@@ -63,6 +64,8 @@ pub(crate) struct Kept {
     is_lost: bool,
     state: Mutex<State>,
     view: watch::Sender<KeeperView>,
+    /// See [`Keepers::changes`].
+    news: Bell,
     /// Held while saving. Taken before `state`.
     disk: Mutex<Disk>,
 }
@@ -193,6 +196,7 @@ impl GameKeeper {
             let same = state.sources.iter_mut().filter(|it| it.source.name == name);
             same.for_each(|it| it.note_held(state.rules.memory()));
         });
+        self.kept.news.ring();
     }
 
     /// Names the game's channels whose releases the server carries, and those that they name for players.
@@ -365,7 +369,7 @@ impl Handed<'_> {
 }
 
 impl Kept {
-    pub(super) fn new(setup: &KeeperSetup, memory: Memory, disk: Disk) -> Arc<Self> {
+    pub(super) fn new(setup: &KeeperSetup, memory: Memory, disk: Disk, news: Bell) -> Arc<Self> {
         let (is_origin, is_lost) = (setup.origin.is_some(), disk.is_lost());
         let mut rules = Keeper::new(memory.clone(), 0);
         if !is_origin || (disk.was_sure() && !is_lost) {
@@ -377,7 +381,7 @@ impl Kept {
         let state =
             State { rules, sources, channels, served, awaited, saved, save_error, is_saving };
         let (state, view, disk) = (state.into(), watch::Sender::new(view), disk.into());
-        let kept = Arc::new(Self { is_origin, is_lost, state, view, disk });
+        let kept = Arc::new(Self { is_origin, is_lost, state, view, news, disk });
         kept.change(|_| ());
         kept
     }
@@ -391,7 +395,9 @@ impl Kept {
         let mut state = lock(&self.state);
         let outcome = change(&mut state);
         let view = state.view();
-        self.view.send_if_modified(|told| std::mem::replace(told, view) != *told);
+        if self.view.send_if_modified(|told| std::mem::replace(told, view) != *told) {
+            self.news.ring();
+        }
         if !state.is_saved() && !state.is_saving {
             let kept = Arc::downgrade(self);
             let saver = std::thread::Builder::new().name("keeper".into());

@@ -20,7 +20,7 @@ use self::disk::Disk;
 pub use self::game::{GameKeeper, KeeperStatus};
 pub(crate) use self::game::{Handed, KeeperView, Kept};
 pub use self::sources::{Source, SourceKind, SourceRead};
-use crate::Error;
+use crate::{Bell, Changes, Controls, Error};
 
 /// Callers can have the sources read out of turn no more often than this.
 const ROUND_GAP: Duration = Duration::from_millis(50);
@@ -46,18 +46,27 @@ struct Shared {
     games: Mutex<Vec<Arc<Kept>>>,
     /// The number of the latest round of reads that was asked for, and when it is due.
     round: Mutex<(u64, Instant)>,
+    round_asked: Bell,
+    /// See [`Keepers::changes`].
+    news: Bell,
 }
 
 impl Keepers {
     /// Takes up every game that the folders hold.
     pub fn open(setup: KeeperSetup) -> Result<Self, Error> {
-        let mut games = Vec::new();
+        let (mut games, news) = (Vec::new(), Bell::default());
         for name in disk::names(&setup) {
             let mut disk = Disk::new(&setup, name);
-            games.extend(disk.load()?.map(|memory| Kept::new(&setup, memory, disk)));
+            games.extend(disk.load()?.map(|memory| Kept::new(&setup, memory, disk, news.clone())));
         }
         let round = Mutex::new((0, Instant::now()));
-        Ok(Self(Arc::new(Shared { setup, games: games.into(), round })))
+        Ok(Self(Arc::new(Shared {
+            setup,
+            games: games.into(),
+            round,
+            round_asked: Bell::default(),
+            news,
+        })))
     }
 
     /// The keeper of this game, which is made if the game is new.
@@ -66,7 +75,7 @@ impl Keepers {
         let kept = find(&games, game).unwrap_or_else(|| {
             let mut disk = Disk::new(&self.0.setup, game.id());
             let memory = disk.load().ok().flatten().unwrap_or_else(|| Memory::new(game.clone()));
-            games.push(Kept::new(&self.0.setup, memory, disk));
+            games.push(Kept::new(&self.0.setup, memory, disk, self.0.news.clone()));
             games[games.len() - 1].clone()
         });
         GameKeeper { keepers: self.clone(), kept }
@@ -95,8 +104,24 @@ impl Keepers {
         let ((round, due), now) = (&mut *lock(&self.0.round), Instant::now());
         if *due <= now {
             (*round, *due) = (*round + 1, now.max(*due + ROUND_GAP));
+            self.0.round_asked.ring();
         }
         *round
+    }
+
+    /// Blocks until a later [round](Self::round) than this one is due, or the `controls` are stopped, for this `time` at most.
+    pub fn await_round_after(&self, round: u64, controls: &Controls, time: Duration) {
+        let mut changes = self.0.round_asked.changes().and(controls.changes());
+        changes.wait_until(time, || controls.is_stopped() || lock(&self.0.round).0 != round);
+        let (latest, due) = *lock(&self.0.round);
+        if latest == round + 1 {
+            controls.sleep(due.saturating_duration_since(Instant::now()));
+        }
+    }
+
+    /// Whenever a keeper holds something new, becomes sure, or has been given a read.
+    pub fn changes(&self) -> Changes {
+        self.0.news.changes()
     }
 
     /// The last try at saving what is not saved yet. Blocks.

@@ -39,7 +39,7 @@ use self::plan::{LeftOut, Plan};
 use self::port::Port;
 use self::store::Store;
 use self::sweeping::Deleting;
-use crate::server::{self, Catalog, Folders, Server, Serving, sleep};
+use crate::server::{self, Catalog, Folders, Server, Serving};
 use crate::{Channels, Config, Error, Event, NamedGame, lock};
 
 type RuntimeError = patchswarm_runtime::Error;
@@ -166,6 +166,7 @@ impl Follower<'_> {
     /// Gives each channel its readers, also one that is added later.
     fn watch_all<'scope>(&'scope self, scope: &'scope thread::Scope<'scope, '_>) {
         let (server, mut watched) = (self.server, BTreeSet::new());
+        let mut changes = server.changes().and(self.locations.changes());
         while !server.controls.is_stopped() {
             for place in self.places().into_iter().filter(|&it| watched.insert(it)) {
                 if !self.channels().contains_key(&place) {
@@ -176,7 +177,7 @@ impl Follower<'_> {
                     server.spawn(scope, move || self.watch_manifests(place));
                 }
             }
-            thread::sleep(server::TICK);
+            changes.wait(Duration::MAX);
         }
     }
 
@@ -193,10 +194,10 @@ impl Follower<'_> {
                 .find_map(|ledger| ledger.keys().running_origins().find(|it| it.key == key.id()))?;
             Some(LoneDesk::open((key, &own), origin.listen, origin.limits, keepers))
         };
-        sleep(DESK_AFTER, controls);
+        controls.sleep(DESK_AFTER);
         while !controls.is_stopped() {
             lock(&self.port).staff(open);
-            sleep(DESK_AFTER, controls);
+            controls.sleep(DESK_AFTER);
         }
     }
 

@@ -14,7 +14,7 @@ use patchswarm_trust::{Followed, Manifest, SeederList};
 use super::fetching::{Copier, stall_max};
 use super::sweeping::DELETE_EVERY;
 use super::{Channel, Follower, RuntimeError};
-use crate::server::{self, Patch, Serving, sleep};
+use crate::server::{self, Patch, Serving};
 use crate::state::inner_state;
 use crate::{Error, lock};
 
@@ -83,7 +83,7 @@ pub(super) fn serve(follower: &Follower, serving: &Serving) {
                 (pause * 2).min(PAUSES.1)
             }
         };
-        sleep(pause, &serving.controls);
+        serving.controls.sleep(pause);
     }
     server.monitor.forget(patch);
 }
@@ -194,7 +194,7 @@ impl<'env> Attempt<'env> {
         while !controls.is_stopped() {
             let may_wait = follower.is_about_to_delete() && since.elapsed() < ROOM_WAIT_MAX;
             match follower.store.claim_room(manifest) {
-                Err(_) if may_wait => sleep(DELETE_EVERY, controls),
+                Err(_) if may_wait => _ = controls.sleep(DELETE_EVERY),
                 claimed => return claimed,
             }
         }

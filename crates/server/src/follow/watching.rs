@@ -11,7 +11,6 @@ use patchswarm_trust::{Ledger, Relation};
 use super::{Channel, Follower};
 use crate::Event;
 use crate::readers::READ_EVERY;
-use crate::server::sleep;
 use crate::sources::name_of;
 
 /// Seeders are many, so they ask a web server less often.
@@ -86,7 +85,7 @@ impl Follower<'_> {
                     }
                 }
             }
-            sleep(pause, controls);
+            controls.sleep(pause);
         }
     }
 

@@ -1,13 +1,12 @@
 //! Serving an update's download for as long as it lingers.
 
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use patchswarm_runtime::{Code, Manifest};
 
 use super::Options;
-use crate::install::{Disk, Download, POLL, Pace};
-use crate::swarm::Swarm;
+use crate::install::{Disk, Download, Pace};
+use crate::swarm::{REST, Swarm};
 use crate::{Error, Report};
 
 /// A peer that has failed, as on a passing fault of the disk, is started again after each of these.
@@ -28,10 +27,7 @@ pub(super) fn serve(disk: &Disk, swarm: &mut Swarm, options: &Options, pace: &Pa
     let mut served = serve_once(disk, swarm, options, pace, &lasts);
     for pause in RESTART_PAUSES_S.map(Duration::from_secs) {
         if served.as_ref().is_err_and(|it| it.code() != Code::Withdrawn) {
-            let failed_at = Instant::now();
-            while lasts() && failed_at.elapsed() < pause {
-                thread::sleep(POLL);
-            }
+            pace.controls.sleep(pause.min(session.linger_left()));
             served = if lasts() { serve_once(disk, swarm, options, pace, &lasts) } else { served };
         }
     }
@@ -61,7 +57,7 @@ fn serve_once(
         };
         swarm.serve(&download)?;
     }
-    let mut rounds = swarm.rounds().unhurried();
+    let (mut rounds, mut changes) = (swarm.rounds().unhurried(), swarm.changes());
     loop {
         swarm.listen(&mut rounds);
         // Asked before a stop is, so that the objects stay for a launcher that restarts the update at the news.
@@ -71,7 +67,7 @@ fn serve_once(
             Some(heard) if pace.withdrawn.get().is_none() => return Ok(Some(heard)),
             _ if !swarm.is_running() => return swarm.step_aside().map(|()| None),
             _ if !lasts() => return Ok(None),
-            _ => thread::sleep(POLL),
+            _ => _ = changes.wait(REST.min(swarm.session.linger_left())),
         }
     }
 }
