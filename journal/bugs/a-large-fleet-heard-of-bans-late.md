@@ -12,4 +12,4 @@ Found as new. Severity S3. Mended.
 
 **Test.** The scene `bans_without_the_cdn` in `tools/month/service_faults.py`. `neither_a_caches_earlier_list_nor_a_restart_frees_an_account` in `crates/service/src/bars.rs`.
 
-**Cost.** While bans keep coming, each seeder fetches the list once for each heartbeat: 500 requests a second for each service, where the whole fleet made 50.
+**Cost.** While bans keep coming, each seeder fetches the list once for each heartbeat: 500 requests a second for each service, where the whole fleet made 50. [That was mended in turn](each-ban-sent-every-seeder-the-whole-list.md).

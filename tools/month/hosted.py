@@ -5,6 +5,7 @@ import time
 
 import bans
 import compose
+import crowds
 import first_day
 import fleet
 import history
@@ -17,7 +18,7 @@ import waits
 from processes import workplace
 from world import World
 
-ALONE = {"compose": compose.play, "tutorial": tutorial.play, "history": history.play} | service_faults.SCENES
+ALONE = {"compose": compose.play, "tutorial": tutorial.play, "history": history.play} | service_faults.SCENES | crowds.SCENES
 IN_A_WORLD = {"first_day": first_day.play, "month": hosted_month.play, "bans": bans.play, "waits": waits.play, "fleet": fleet.play}
 IN_A_WORLD |= {"outage": outage.play} | launchers.SCENES
 

@@ -1,12 +1,41 @@
 //! How many sockets the transport may open without starving the rest of the process.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 /// Left for the patch's files, the proofs, the state and the dashboard's callers.
 const KEPT_BACK: usize = 256;
+
+/// The sum of all [`Descriptors`].
+static RESERVED: AtomicUsize = AtomicUsize::new(0);
+
+/// Descriptors for another server in this process, which no transport that starts meanwhile counts on.
+#[derive(Debug)]
+pub struct Descriptors(usize);
+
+impl Descriptors {
+    /// So many, or half of those that the transport could have had.
+    pub fn reserve(wanted: usize) -> Self {
+        let count = wanted.min(spare() / 2);
+        RESERVED.fetch_add(count, Ordering::Relaxed);
+        Self(count)
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.0
+    }
+}
+
+impl Drop for Descriptors {
+    fn drop(&mut self) {
+        RESERVED.fetch_sub(self.0, Ordering::Relaxed);
+    }
+}
 
 /// Under a very low limit the transport still gets a quarter.
 pub(crate) fn spare() -> usize {
     let limit = limit();
-    limit.saturating_sub(KEPT_BACK).max(limit / 4)
+    limit.saturating_sub(KEPT_BACK).max(limit / 4).saturating_sub(RESERVED.load(Ordering::Relaxed))
 }
 
 /// Lets this process open as many files and sockets as the system allows it. The usual limit of

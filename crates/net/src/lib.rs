@@ -55,7 +55,7 @@ pub mod wire;
 
 pub use channel::Traffic;
 pub use config::{Address, Config, Home, RelayService};
-pub use descriptors::raise_descriptor_limit;
+pub use descriptors::{Descriptors, raise_descriptor_limit};
 pub use error::BindError;
 pub use event::{Event, Events};
 pub use names::look_up;

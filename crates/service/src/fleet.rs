@@ -5,7 +5,7 @@
 //! and a TCP connection to its port has worked. Each server publishes the union of what all have heard, so one that no
 //! seeder reaches empties no list.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -41,6 +41,15 @@ pub(crate) struct Member {
     pub(crate) has_limit: bool,
 }
 
+/// It is taken every second, so that no heartbeat costs a pass over the fleet.
+#[derive(Default)]
+pub(crate) struct Headcount {
+    /// Those whose last heartbeat came here. A new fleet enrols at one server, and then spreads over all.
+    ours: usize,
+    theirs: usize,
+    regions: BTreeSet<String>,
+}
+
 /// The time between each seeder's heartbeats, in a fleet of this size.
 pub(crate) fn beat(seeders: usize) -> Duration {
     BEAT_MIN.max(Duration::from_secs(1) * seeders as u32 / BEATS_PER_S)
@@ -48,6 +57,46 @@ pub(crate) fn beat(seeders: usize) -> Duration {
 
 pub(crate) fn lease(beat: Duration) -> Duration {
     beat * LEASE.0 + LEASE.1
+}
+
+impl Headcount {
+    /// Of the seeders that live, by what this server has heard itself and what the `others` have.
+    pub(crate) fn of(own: &Fleet, others: &Fleet, now_ms: u64) -> Self {
+        let mut count = Self::default();
+        for (key, member) in own.0.iter().filter(|it| it.1.lives(now_ms)) {
+            if others.0.get(key).is_none_or(|it| it.heard_ms <= member.heard_ms) {
+                count.ours += 1;
+                count.note_region(&member.region);
+            }
+        }
+        for member in others.0.values().filter(|it| it.lives(now_ms)) {
+            count.theirs += 1;
+            count.note_region(&member.region);
+        }
+        count
+    }
+
+    /// Counts a seeder that is new to this server, unless a list could not hold it.
+    pub(crate) fn admit(&mut self, region: &str) -> bool {
+        let has_room = self.ours.max(self.theirs) < SeederList::SEEDERS_MAX
+            && (self.regions.contains(region) || self.regions.len() < SeederList::REGIONS_MAX);
+        if has_room {
+            self.ours += 1;
+            self.note_region(region);
+        }
+        has_room
+    }
+
+    /// The time between the heartbeats of this server's seeders.
+    pub(crate) fn beat(&self) -> Duration {
+        beat(self.ours)
+    }
+
+    fn note_region(&mut self, region: &str) {
+        if !self.regions.contains(region) {
+            self.regions.insert(region.into());
+        }
+    }
 }
 
 impl Member {
@@ -77,16 +126,6 @@ impl Fleet {
 
     pub(crate) fn forget_the_old(&mut self, now_ms: u64) {
         self.0.retain(|_, it| now_ms < it.until_ms.saturating_add(LOST_FOR_MS));
-    }
-
-    /// Whether a list could hold a further seeder in this region.
-    pub(crate) fn has_room_in(&self, region: &str, now_ms: u64) -> bool {
-        let (mut regions, mut count) = (std::collections::BTreeSet::from([region]), 0);
-        for member in self.0.values().filter(|it| it.lives(now_ms)) {
-            regions.insert(&member.region);
-            count += 1;
-        }
-        regions.len() <= SeederList::REGIONS_MAX && count < SeederList::SEEDERS_MAX
     }
 
     /// The seeders to list, with their regions. Those that were heard last come first.
@@ -174,9 +213,22 @@ mod tests {
     #[test]
     fn a_thirteenth_region_has_room_only_once_another_is_empty() {
         let full = fleet(&Vec::from_iter((0..12).map(|it| (it, it.into(), false))));
-        assert_eq!(
-            [("r3", 5), ("new", 5), ("new", 10)].map(|(name, now)| full.has_room_in(name, now)),
-            [true, false, true]
-        );
+        let admits = |(name, now)| Headcount::of(&full, &Fleet::default(), now).admit(name);
+        assert_eq!([("r3", 5), ("new", 5), ("new", 10)].map(admits), [true, false, true]);
+        let mut count = Headcount::of(&Fleet::default(), &full, 10);
+        assert_eq!(["new", "newer"].map(|it| count.admit(it)), [true, false]);
+    }
+
+    #[test]
+    fn seeders_that_have_moved_to_another_server_or_died_do_not_slow_the_heartbeats_here() {
+        let heard = |keys: std::ops::Range<u16>, heard_ms| {
+            let member = fleet(&[(1, heard_ms, false)]).0.pop_first().unwrap().1;
+            let key = |it: u16| PeerId(*blake3::hash(&it.to_le_bytes()).as_bytes());
+            Fleet(keys.map(|it| (key(it), member.clone())).collect())
+        };
+        let mut own = heard(0..6000, 20);
+        own.merge(&heard(6000..8000, 0));
+        let beat = |others| Headcount::of(&own, &others, 25).beat().as_secs();
+        assert_eq!([Fleet::default(), heard(2000..6000, 21)].map(beat), [12, 4]);
     }
 }

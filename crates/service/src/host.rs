@@ -133,8 +133,10 @@ impl Running {
         let runtime = runtime.thread_name("service").enable_all().build().map_err(Error::system)?;
         let listener = runtime.block_on(async { listen(address) });
         let (listener, address) = listener.map_err(|reason| Error::Listen { address, reason })?;
-        let (api, sharing) = (Arc::new(Api::new(service.clone())), duties::start(&service)?);
-        runtime.spawn(http::serve(listener, tls.clone(), api.clone()));
+        let room = http::Room::reserve();
+        let (api, sharing) =
+            (Arc::new(Api::new(service.clone(), room.connections())), duties::start(&service)?);
+        runtime.spawn(http::serve(listener, tls.clone(), room, api.clone()));
         let reader = service.clone();
         runtime.spawn(async move {
             if let Some(login) = &reader.login {
@@ -176,6 +178,7 @@ impl Config {
             secrets: Secrets::read(&self.keys)?,
             game: self.game.clone(),
             bars: Bars::recall(folder, controls),
+            list_changes: Mutex::default(),
             roll_note,
             convictions: self.convictions.clone(),
             records: Records::new(&records, &settings.s3, rules_copy)?,

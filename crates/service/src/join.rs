@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -19,7 +20,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::bars::{Bars, ListReader};
 use crate::messages::{Heartbeat, Pass, Terms, Welcome};
 use crate::note::{self, Note};
-use crate::{Error, TICK, fleet, lock, repeat};
+use crate::{Error, TICK, fleet, list_changes, lock, repeat};
 
 /// The pause between two tries at a service that does not answer.
 const RETRY_EVERY: Duration = Duration::from_secs(2);
@@ -77,6 +78,8 @@ struct Shared {
     bars: Bars,
     /// The digest of the bans that the service has last named, and of those that this seeder had then.
     bans: Mutex<Option<(Digest, Digest)>>,
+    /// Whether the last heartbeat has left this seeder with the service's latest list.
+    is_list_current: AtomicBool,
     refusal: Mutex<Option<Error>>,
 }
 
@@ -102,11 +105,13 @@ impl Enrolment {
         files::create_folder(&join.folder)?;
         let identity = peer_identity(&join.state)?;
         let runtime = Builder::new_current_thread().enable_all().build().map_err(Error::system)?;
-        let (controls, (terms, bans, refusal)) = (join.controls.clone(), Default::default());
+        let (controls, (terms, bans, is_list_current, refusal)) =
+            (join.controls.clone(), Default::default());
         let (note, bars) =
             (Note::new(join.folder.join("enrolment")), Bars::recall(&join.folder, &controls));
         let channels = Channels::live_first();
-        let shared = Arc::new(Shared { join, channels, terms, note, bars, bans, refusal });
+        let shared =
+            Arc::new(Shared { join, channels, terms, note, bars, bans, is_list_current, refusal });
         // The service gives the terms again.
         let noted = shared.note.read().ok().flatten();
         let noted =
@@ -195,10 +200,19 @@ impl Shared {
         servers
     }
 
-    fn hear_of_bans(&self, Welcome { bans, list, .. }: &Welcome) {
-        let list = list.as_ref().and_then(|it| SeederList::from_bytes(&hex::decode(it).ok()?).ok());
-        list.into_iter().for_each(|it| self.bars.take(Arc::new(it)));
-        *lock(&self.bans) = Some((*bans, self.bars.digest()));
+    /// `held` is the list that the heartbeat has named.
+    fn hear_of_the_list(&self, welcome: &Welcome, held: Option<Arc<SeederList>>) {
+        let changed = |(held, changes): (Arc<SeederList>, &Vec<String>)| {
+            let changes: Vec<_> = changes.iter().map(hex::decode).collect::<Result<_, _>>().ok()?;
+            list_changes::apply(&held, &changes)
+        };
+        let whole = || SeederList::from_bytes(&hex::decode(welcome.list.as_ref()?).ok()?).ok();
+        let changes = welcome.list_changes.as_ref();
+        let later = held.zip(changes.filter(|it| !it.is_empty())).and_then(changed).or_else(whole);
+        let is_current = later.is_some() || changes.is_some_and(Vec::is_empty);
+        later.into_iter().for_each(|it| self.bars.take(Arc::new(it)));
+        self.is_list_current.store(is_current, Ordering::Relaxed);
+        *lock(&self.bans) = Some((welcome.bans, self.bars.digest()));
     }
 
     /// Whether the service has named other bans than ours, and no list has changed ours since.
@@ -206,8 +220,13 @@ impl Shared {
         lock(&self.bans).is_some_and(|(theirs, ours)| theirs != ours && ours == self.bars.digest())
     }
 
+    /// For a seeder whose list the service does not keep current.
+    ///
     /// The list lies beside the first channel of the latest terms, since the game may have moved to another CDN.
     fn read_the_list(&self, (reader, read_at): &mut (ListReader, Option<Instant>)) -> Duration {
+        if self.is_list_current.load(Ordering::Relaxed) {
+            return GLANCE;
+        }
         let controls = &self.join.controls;
         let count = controls.seeders().filter(|_| !self.lacks_bans()).map_or(0, |it| it.count());
         let pause = fleet::beat(0).max(Duration::from_secs(1) * count as u32 / LIST_READS_PER_S);
@@ -240,7 +259,10 @@ impl Beater {
                 self.shared.join.controls.stop();
                 return Duration::ZERO;
             }
-            Err(error) => (RETRY_EVERY, Some(error.to_string())),
+            Err(error) => {
+                self.shared.is_list_current.store(false, Ordering::Relaxed);
+                (RETRY_EVERY, Some(error.to_string()))
+            }
         };
         match std::mem::replace(&mut self.trouble, trouble) {
             was if was == self.trouble => {}
@@ -271,6 +293,7 @@ impl Beater {
         let (bytes_per_s, join) = (self.count(load.sent_bytes), &self.shared.join);
         let (held, token) =
             (lock(&self.shared.terms).clone(), || read_token(&join.token_file).map(Pass::Token));
+        let list = join.controls.seeders();
         let mut beat = Heartbeat {
             peer: self.identity.id(),
             pass: held.as_ref().map_or_else(token, |it| Ok(Pass::Ticket(it.ticket.clone())))?,
@@ -283,6 +306,7 @@ impl Beater {
             has_limit: join.up_limit.is_some(),
             run: self.run,
             sent_bytes: self.totals.clone(),
+            list: list.as_ref().map(|it| list_changes::id_of(&it.to_bytes())),
             wants_list: self.shared.lacks_bans(),
         };
         let mut welcome = self.post(&beat);
@@ -296,7 +320,7 @@ impl Beater {
             self.shared.take_up(welcome.terms.clone())?;
             self.shared.note.set(note.expect("it is plain data"));
         }
-        self.shared.hear_of_bans(&welcome);
+        self.shared.hear_of_the_list(&welcome, list);
         Ok(welcome)
     }
 

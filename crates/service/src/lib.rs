@@ -13,6 +13,7 @@
 //! | `clock` | the checked time |
 //! | `records` | the private store: bans, each account's machines, and what the servers tell each other |
 //! | `fleet`, `list` | the enrolled seeders, and their signed list in the game's store |
+//! | `list_changes` | brings a seeder's list up to date |
 //! | `bars` | the list by which a server's own peers turn accounts away |
 //! | `note` | a file in a server's own folder |
 //! | `tally`, `roll` | counts players, waits and bytes |
@@ -30,6 +31,7 @@ mod host;
 mod http;
 mod join;
 mod list;
+mod list_changes;
 mod login;
 mod messages;
 mod note;

@@ -28,6 +28,8 @@ pub(crate) struct Heartbeat {
     pub(crate) run: u64,
     /// In all of that run, so that a heartbeat may be heard twice.
     pub(crate) sent_bytes: BTreeMap<PatchId, u64>,
+    /// The digest of its list's file.
+    pub(crate) list: Option<Digest>,
     /// The web has not given it a list with the bans of the last answer.
     #[serde(default)]
     pub(crate) wants_list: bool,
@@ -53,7 +55,9 @@ pub(crate) struct Welcome {
     pub(crate) unlisted: Option<String>,
     /// The digest of the latest list's bans.
     pub(crate) bans: Digest,
-    /// That list in hexadecimal digits, if the seeder wants it and the server can spare the bytes.
+    /// The [changes](crate::list_changes) from the seeder's list to that one, in hexadecimal digits, if the server has them.
+    pub(crate) list_changes: Option<Vec<String>>,
+    /// Or else all of it, if the seeder wants it and the server can spare the bytes.
     pub(crate) list: Option<String>,
 }
 

@@ -1,6 +1,7 @@
 //! Why a request gets no answer.
 
 use hyper::StatusCode;
+use patchswarm_runtime::service::{BUSY, RATE_LIMITED};
 
 /// docs/reference.md lists the names, on which launchers may rely.
 #[derive(Debug, PartialEq)]
@@ -39,10 +40,14 @@ impl Refusal {
         Self::unavailable("records_down", "the studio's records are out of reach just now")
     }
 
+    pub(crate) fn busy() -> Self {
+        Self::unavailable(BUSY, "many players are asking for tickets just now")
+    }
+
     pub(crate) fn rate_limited() -> Self {
         Self::new(
             StatusCode::TOO_MANY_REQUESTS,
-            "rate_limited",
+            RATE_LIMITED,
             "too many requests have come at once",
         )
     }

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::bars::Bars;
 use crate::clock::Clock;
-use crate::fleet::{self, Fleet};
+use crate::fleet::{Fleet, Headcount};
+use crate::list_changes::ListChanges;
 use crate::login::Login;
 use crate::note::Note;
 use crate::records::{AccountId, Records, Rules};
@@ -39,6 +40,7 @@ pub(crate) struct Service {
     pub(crate) game: NamedGame,
     pub(crate) convictions: SharedProofs,
     pub(crate) bars: Bars,
+    pub(crate) list_changes: Mutex<ListChanges>,
     /// Holds [`State::roll`], so that a restart counts nobody twice.
     pub(crate) roll_note: Note,
     pub(crate) records: Records,
@@ -64,6 +66,7 @@ pub(crate) struct State {
     pub(crate) own: View,
     /// What the others have, together.
     pub(crate) others: View,
+    pub(crate) headcount: Headcount,
     /// When the last read of all those began.
     pub(crate) others_read_at: Option<Instant>,
     /// Whether the last write of its own view has failed.
@@ -108,6 +111,10 @@ pub(crate) fn read_strong_token(path: &Path) -> Result<String, Error> {
 impl State {
     pub(crate) fn with(roll: Roll) -> Self {
         Self { roll, ..Self::default() }
+    }
+
+    pub(crate) fn count_heads(&mut self, now_ms: u64) {
+        self.headcount = Headcount::of(&self.own.fleet, &self.others.fleet, now_ms);
     }
 }
 
@@ -155,7 +162,7 @@ impl Service {
 
     /// Between two lists, while no ban comes.
     pub(crate) fn list_round(&self) -> Duration {
-        fleet::beat(lock(&self.state).own.fleet.0.len()) * 2 / 3
+        lock(&self.state).headcount.beat() * 2 / 3
     }
 
     /// The release in whose figures this one belongs. A way back is a delta to the release that has it.

@@ -23,6 +23,11 @@ use crate::{Controls, Error};
 /// The scheme of an `Authorization` header that holds a peer's signature on the body.
 pub const SIGNED_SCHEME: &str = "Patchswarm";
 
+/// The `error` of a server that has too many requests for tickets, and of one that has too many from this caller.
+pub const BUSY: &str = "busy";
+/// See [`BUSY`].
+pub const RATE_LIMITED: &str = "rate_limited";
+
 /// The longest reply lists the largest fleet.
 const REPLY_LEN_MAX: usize = 32 << 20;
 
@@ -31,6 +36,17 @@ const CALL_MAX: Duration = Duration::from_secs(10);
 
 /// The pause between two rounds of the servers doubles within these bounds.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(10));
+
+/// After a long wait the pause may be this part of it, so that a crowd of any size thins out.
+const WAIT_TO_A_PAUSE: u32 = 4;
+
+/// What the servers that could not answer in one round have said.
+#[derive(Default)]
+struct Round {
+    asked_for: Duration,
+    /// One of them works, and asks only for time.
+    is_crowded: bool,
+}
 
 /// Who asks.
 #[derive(Clone, Copy)]
@@ -54,7 +70,7 @@ pub struct Request<'a, B> {
     pub asker: Asker<'a>,
     /// It is sent as JSON.
     pub body: &'a B,
-    /// For how long to try again. With none, each server is asked once.
+    /// For how long to try again, after the last word of a server that is only busy. With none, each server is asked once.
     pub patience: Duration,
 }
 
@@ -68,10 +84,11 @@ impl<B: Serialize + Sync> Request<'_, B> {
     /// The same, for a caller that has a runtime and keeps its connections.
     pub async fn send_by<T: DeserializeOwned>(&self, client: &Client) -> Result<T, ServiceError> {
         let (began, mut pause) = (Instant::now(), PAUSES.0);
+        let mut patience_since = began;
         loop {
-            let (mut failure, mut asked_for) = (ServiceError::NotNamed, Duration::ZERO);
+            let (mut failure, mut round) = (ServiceError::NotNamed, Round::default());
             for server in self.servers {
-                match self.ask(client, server, &mut asked_for).await {
+                match self.ask(client, server, &mut round).await {
                     Err(down @ ServiceError::Down { .. }) => failure = down,
                     answer => {
                         waits::begin_at(server);
@@ -79,9 +96,15 @@ impl<B: Serialize + Sync> Request<'_, B> {
                     }
                 }
             }
+            let mut wait = pause.max(round.asked_for.min(PAUSES.1));
+            if round.is_crowded {
+                wait = wait.max(began.elapsed() / WAIT_TO_A_PAUSE);
+            }
             // A crowd that was turned away together must not come back together.
-            let wait = pause.max(asked_for.min(PAUSES.1)).mul_f64(rand::random_range(1.0..1.5));
-            if began.elapsed() + wait > self.patience || self.servers.is_empty() {
+            wait = wait.mul_f64(rand::random_range(1.0..1.5));
+            if round.is_crowded && !self.patience.is_zero() {
+                patience_since = Instant::now() + wait;
+            } else if patience_since.elapsed() + wait > self.patience || self.servers.is_empty() {
                 return Err(failure);
             }
             sleep(wait).await;
@@ -93,7 +116,7 @@ impl<B: Serialize + Sync> Request<'_, B> {
         &self,
         client: &Client,
         server: &str,
-        asked_for: &mut Duration,
+        round: &mut Round,
     ) -> Result<T, ServiceError> {
         let body = &serde_json::to_vec(self.body).expect("a request is plain data");
         let secret = &match self.asker {
@@ -106,12 +129,13 @@ impl<B: Serialize + Sync> Request<'_, B> {
         let down = |reason| ServiceError::Down { url: crate::without_password(server), reason };
         let reply = client.call(Call { method, url, authorization, body, len_max, within }).await;
         let reply = reply.map_err(|it| down(it.to_string()))?;
-        *asked_for = reply.retry_after.unwrap_or_default().max(*asked_for);
+        round.asked_for = reply.retry_after.unwrap_or_default().max(round.asked_for);
         match (reply.status, serde_json::from_slice::<Refusal>(&reply.body)) {
             (200, _) => {
                 serde_json::from_slice(&reply.body).map_err(|_| down(FetchError::Page.to_string()))
             }
             (408 | 429 | 500.., Ok(refusal)) => {
+                round.is_crowded |= [BUSY, RATE_LIMITED].contains(&refusal.error.as_str());
                 Err(down(format!("cannot answer: {}", refusal.message)))
             }
             (_, Ok(refusal)) => Err(ServiceError::Refused(refusal)),
@@ -135,21 +159,45 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_request_that_has_timed_out_at_the_service_is_no_refusal() {
+    /// The outcome of a request to a server that gives these answers in turn.
+    async fn ask(
+        answers: Vec<(u16, &'static str)>,
+        patience: Duration,
+    ) -> Result<(), ServiceError> {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let servers = &[format!("http://{}", listener.local_addr().unwrap())];
         std::thread::spawn(move || {
-            let (mut caller, body) =
-                (listener.accept().unwrap().0, r#"{"error":"slow","message":"too slow"}"#);
-            _ = caller.read(&mut [0; 4096]);
-            write!(caller, "HTTP/1.1 408 \r\nContent-Length: {}\r\n\r\n{body}", body.len())
-                .unwrap();
-            caller.read_to_end(&mut Vec::new()).ok();
+            for (status, body) in answers {
+                let mut caller = listener.accept().unwrap().0;
+                _ = caller.read(&mut [0; 4096]);
+                let head = format!("HTTP/1.1 {status} \r\nConnection: close");
+                write!(caller, "{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+                caller.read_to_end(&mut Vec::new()).ok();
+            }
         });
-        let (asker, patience) = (Asker::Bearer("token"), Duration::ZERO);
+        let asker = Asker::Bearer("token");
         let request = Request { servers, method: "POST", path: "/", asker, body: &(), patience };
-        let answer = request.send_by::<()>(&Client::direct().unwrap()).await;
+        request.send_by(&Client::direct().unwrap()).await
+    }
+
+    #[tokio::test]
+    async fn a_crowd_at_the_service_uses_up_no_patience_but_a_fault_does() {
+        let (little, given) = (Duration::from_millis(1), (200, "null"));
+        let busy = (503, r#"{"error":"busy","message":""}"#);
+        let limited = (429, r#"{"error":"rate_limited","message":""}"#);
+        let down = (503, r#"{"error":"records_down","message":""}"#);
+        let outcomes = tokio::join!(
+            ask(vec![busy, limited, given], little),
+            ask(vec![busy, down, given], little),
+            ask(vec![busy, given], Duration::ZERO),
+        );
+        assert_eq!(<[_; 3]>::from(outcomes).map(|it| it.is_ok()), [true, false, false]);
+    }
+
+    #[tokio::test]
+    async fn a_request_that_has_timed_out_at_the_service_is_no_refusal() {
+        let slow = (408, r#"{"error":"slow","message":"too slow"}"#);
+        let answer = ask(vec![slow], Duration::ZERO).await;
         assert!(
             matches!(answer, Err(ServiceError::Down { reason, .. }) if reason.contains("too slow"))
         );

@@ -3,6 +3,7 @@
 mod operators;
 mod players;
 mod seeders;
+mod turns;
 
 use std::net::IpAddr;
 use std::num::NonZeroU32;
@@ -18,9 +19,10 @@ use patchswarm_runtime::service::{SIGNED_SCHEME, TOKEN_LEN_MAX};
 use patchswarm_trust::PeerId;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
+pub(crate) use self::turns::AT_THE_RECORDS_MAX;
+use self::turns::{Turn, Turns};
 use crate::http::{Answer, Request, host_of};
 use crate::records::Rules;
 use crate::refusal::Refusal;
@@ -33,11 +35,8 @@ const OF_A_HOST: (u32, u32) = (20, 200);
 /// How many tickets one account may ask for a minute, and at once. Each costs the studio a request to its records.
 const OF_AN_ACCOUNT: (u32, u32) = (6, 20);
 
-/// What seeders are sent of the list while the CDN does not give it. It has room for the longest.
+/// What seeders are sent of the list: its changes, or all of it while the CDN does not give it. It has room for the longest.
 const LIST_KIB_PER_S: u32 = 16 << 10;
-
-/// The most requests that wait for the records at once. Each has a thread.
-pub(crate) const AT_THE_RECORDS_MAX: usize = 128;
 
 /// Less than a client waits, so that it hears why.
 const RECORDS_WAIT_MAX: Duration = Duration::from_secs(8);
@@ -47,7 +46,7 @@ pub(crate) struct Api {
     hosts: DefaultKeyedRateLimiter<IpAddr>,
     accounts: DefaultKeyedRateLimiter<String>,
     lists: DefaultDirectRateLimiter,
-    at_the_records: Arc<Semaphore>,
+    turns: Turns,
     /// For the monitor's looks at the mirrors.
     client: LazyClient,
 }
@@ -76,18 +75,17 @@ impl Answer for Api {
 }
 
 impl Api {
-    pub(crate) fn new(service: Arc<Service>) -> Self {
+    pub(crate) fn new(service: Arc<Service>, connections: usize) -> Self {
         let count = |it| NonZeroU32::new(it).expect("no limit is zero");
         let hosts = Quota::per_second(count(OF_A_HOST.0)).allow_burst(count(OF_A_HOST.1));
         let accounts =
             Quota::per_minute(count(OF_AN_ACCOUNT.0)).allow_burst(count(OF_AN_ACCOUNT.1));
-        let at_the_records = Arc::new(Semaphore::new(AT_THE_RECORDS_MAX));
         Self {
             service,
             hosts: RateLimiter::keyed(hosts),
             accounts: RateLimiter::keyed(accounts),
             lists: RateLimiter::direct(Quota::per_second(count(LIST_KIB_PER_S))),
-            at_the_records,
+            turns: Turns::new(connections),
             client: LazyClient::default(),
         }
     }
@@ -139,17 +137,26 @@ impl Api {
         Err(Refusal::unknown(name, format!("the token is not the one in the server's {file}")))
     }
 
-    /// Does work that blocks. It may still be done after a refusal.
+    /// Does an operator's work, which blocks. It may still be done after a refusal.
     async fn in_the_records<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Service) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Refusal> {
+        self.in_turn(self.turns.of_an_operator(), Instant::now(), work).await
+    }
+
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        turn: impl Future<Output = Option<Turn>>,
+        asked_at: Instant,
+        work: impl FnOnce(&Service) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Refusal> {
         let service = self.service.clone();
         let done = async {
-            let permit = self.at_the_records.clone().acquire_owned().await.ok()?;
-            tokio::task::spawn_blocking(move || (work(&service), permit).0).await.ok()
+            let turn = turn.await?;
+            tokio::task::spawn_blocking(move || (work(&service), turn).0).await.ok()
         };
-        let done = timeout(RECORDS_WAIT_MAX, done).await.ok().flatten();
+        let done = timeout_at(asked_at + RECORDS_WAIT_MAX, done).await.ok().flatten();
         let done = done.unwrap_or(Err(Error::RecordsSlow)).map_err(|it| it.to_string());
         self.service.note_use_of_records(done.as_ref().err());
         done.map_err(|_| Refusal::records_down())

@@ -4,6 +4,7 @@ use hyper::StatusCode;
 use patchswarm_runtime::service::{TicketReply, TicketRequest, WaitReport};
 use patchswarm_trust::{ChannelFile, GameGrant};
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use super::{Api, bearer, body_of, check_signature};
 use crate::http::Request;
@@ -40,7 +41,8 @@ impl Api {
             ));
         }
         let (ledger, now_ms) = (service.ledger()?, service.now_ms());
-        let id = self.id_unless_banned(&player.account)?;
+        let (id, asked_at) = (self.id_unless_banned(&player.account)?, Instant::now());
+        let turn = self.turns.of_a_player().await.ok_or_else(|| self.lack_of_turns())?;
         self.accounts.check_key(&player.account).map_err(|_| Refusal::rate_limited())?;
         let (expires_ms, most) =
             (GameGrant::usual_expiry_ms(now_ms), login.settings.machines.get());
@@ -48,7 +50,9 @@ impl Api {
         let admit = move |it: &crate::service::Service| {
             it.records.admit((&account, &name), (peer, expires_ms), most.into(), now_ms)
         };
-        if let Admission::FullUntil(free_ms) = self.in_the_records(admit).await? {
+        if let Admission::FullUntil(free_ms) =
+            self.in_turn(async { Some(turn) }, asked_at, admit).await?
+        {
             let hours = free_ms.saturating_sub(now_ms).div_ceil(HOUR_MS);
             let message = format!(
                 "this account has used its {most} machines; a place is free in {hours} hours, or ask the studio's support"
@@ -61,6 +65,11 @@ impl Api {
             ticket: service.ticket(&ledger, &peer, id, Some(&file), expires_ms),
             expires_ms
         }))
+    }
+
+    /// A player waits for as long as the service is busy, but not for records that hang.
+    fn lack_of_turns(&self) -> Refusal {
+        self.service.failed_use_of_records().map_or_else(Refusal::busy, |_| Refusal::records_down())
     }
 
     fn id_unless_banned(&self, account: &str) -> Result<AccountId, Refusal> {

@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use hyper::StatusCode;
-use patchswarm_trust::{GameGrant, Ledger};
+use patchswarm_trust::{Digest, GameGrant, Ledger};
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -36,7 +36,7 @@ impl Api {
         let region = parse_region(&beat.region).map_err(Refusal::bad_request)?;
         let known = lock(&service.state).own.fleet.0.get(&beat.peer).cloned();
         let known = known.filter(|it| it.lives(service.now_ms()) && it.region == region);
-        if known.is_none() && !self.has_room_in(&region) {
+        if known.is_none() && !lock(&service.state).headcount.admit(&region) {
             let message =
                 "a game has at most 12 regions and 65,536 seeders; join a region that is near";
             return Err(Refusal::new(StatusCode::CONFLICT, "fleet_full", message));
@@ -52,7 +52,7 @@ impl Api {
 
         self.bill(&beat, &ledger);
         let (heard_ms, mut state) = (service.now_ms(), lock(&service.state));
-        let every = fleet::beat(state.own.fleet.0.len());
+        let every = state.headcount.beat();
         let Heartbeat { peer, is_leaving: has_left, bytes_per_s, capacity, has_limit, .. } = beat;
         let (address, until_ms) = (
             address.filter(|_| unlisted.is_none()),
@@ -82,8 +82,10 @@ impl Api {
                 .collect(),
             services: service.own.urls.clone(),
         };
-        let (bans, list) = (service.bars.digest(), beat.wants_list.then(|| self.list()).flatten());
-        Ok(json!(Welcome { terms, every_ms: every.as_millis() as u64, unlisted, bans, list }))
+        let (every_ms, bans) = (every.as_millis() as u64, service.bars.digest());
+        let list_changes = beat.list.and_then(|it| self.list_changes(it));
+        let list = (beat.wants_list && list_changes.is_none()).then(|| self.list()).flatten();
+        Ok(json!(Welcome { terms, every_ms, unlisted, bans, list_changes, list }))
     }
 
     fn bill(&self, beat: &Heartbeat, ledger: &Ledger) {
@@ -100,11 +102,23 @@ impl Api {
         totals.into_iter().for_each(|(patch, bytes)| tally.note_total(patch, run, bytes, now_ms));
     }
 
+    fn list_changes(&self, since: Digest) -> Option<Vec<String>> {
+        let known = lock(&self.service.list_changes);
+        let changes = known.since(since)?;
+        let len = changes.iter().map(|it| it.len()).sum();
+        self.can_spare(len).then(|| changes.iter().map(hex::encode).collect())
+    }
+
     fn list(&self) -> Option<String> {
         let list = self.service.controls.seeders()?;
-        let kib = (list.count() * 80 + list.barred().len() * 16) / 1024;
-        self.lists.check_n(NonZeroU32::MIN.saturating_add(kib as u32)).ok()?.ok()?;
-        Some(hex::encode(list.to_bytes()))
+        let len = list.count() * 40 + list.barred().len() * 8;
+        self.can_spare(len).then(|| hex::encode(list.to_bytes()))
+    }
+
+    /// Each byte goes as two digits.
+    fn can_spare(&self, len: usize) -> bool {
+        let kib = NonZeroU32::new((2 * len / 1024) as u32);
+        kib.is_none_or(|it| matches!(self.lists.check_n(it), Ok(Ok(()))))
     }
 
     fn check_pass(
@@ -135,11 +149,6 @@ impl Api {
             }
         }
         check_signature(request, &beat.peer).or_else(|it| self.limit(request).and(Err(it)))
-    }
-
-    fn has_room_in(&self, region: &str) -> bool {
-        let (now_ms, state) = (self.service.now_ms(), lock(&self.service.state));
-        [&state.own, &state.others].iter().all(|it| it.fleet.has_room_in(region, now_ms))
     }
 }
 

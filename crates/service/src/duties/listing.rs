@@ -45,7 +45,13 @@ impl Barring {
         let Some(list) = self.0.take(service).and_then(|it| sign(service, &it)) else { return };
         // The origin has started with the published list, which may bar accounts that are free by now.
         let published = lock(&service.state).published.clone();
-        if is_of_use(service, &list) || published.is_some_and(|it| it.signer() == list.signer()) {
+        if is_of_use(service, &list)
+            || published.as_ref().is_some_and(|it| it.signer() == list.signer())
+        {
+            let mut changes = lock(&service.list_changes);
+            changes.advance(&list);
+            published.inspect(|it| changes.lead_from(it));
+            drop(changes);
             service.bars.take(Arc::new(list));
         }
     }

@@ -62,6 +62,8 @@ pub(crate) fn start(service: &Arc<Service>) -> Result<Arc<Mutex<Sharing>>, Error
         ROLL_EVERY
     })?;
     start_duty("report", service, |service| {
+        let now_ms = service.now_ms();
+        lock(&service.state).count_heads(now_ms);
         look_for_troubles(service);
         service.report();
         ROUND

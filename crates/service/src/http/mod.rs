@@ -17,6 +17,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Response, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use patchswarm_net::Descriptors;
 use serde_json::{Value, json};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
@@ -30,6 +31,9 @@ use crate::refusal::Refusal;
 
 /// Ten seconds of a launch's arrivals, at 100 KB each at most. Further callers wait in the system's queue.
 const CONNECTIONS_MAX: usize = 4096;
+
+/// A request may need a second descriptor, to call a seeder or for the records.
+const DESCRIPTORS_OF_A_CONNECTION: usize = 2;
 
 /// So that one host cannot take them all.
 const CONNECTIONS_OF_ONE_MAX: usize = 256;
@@ -64,6 +68,9 @@ pub(crate) trait Answer: Send + Sync + 'static {
     ) -> impl Future<Output = Result<Value, Refusal>> + Send;
 }
 
+/// The descriptors for the connections. The origin's relay is given those that are left, so this must come first.
+pub(crate) struct Room(Descriptors);
+
 /// One of a host's open connections.
 struct Place {
     counts: Arc<Mutex<HashMap<IpAddr, usize>>>,
@@ -79,9 +86,14 @@ pub(crate) fn host_of(ip: IpAddr) -> IpAddr {
 }
 
 /// With no `tls`, the listener is on loopback behind a proxy, whose `X-Forwarded-For` is believed.
-pub(crate) async fn serve(listener: TcpListener, tls: Option<Arc<Tls>>, api: Arc<impl Answer>) {
-    let (room, counts) = (Arc::new(Semaphore::new(CONNECTIONS_MAX)), Arc::default());
-    while let Ok(permit) = room.clone().acquire_owned().await {
+pub(crate) async fn serve(
+    listener: TcpListener,
+    tls: Option<Arc<Tls>>,
+    room: Room,
+    api: Arc<impl Answer>,
+) {
+    let (free, counts) = (Arc::new(Semaphore::new(room.connections())), Arc::default());
+    while let Ok(permit) = free.clone().acquire_owned().await {
         let Ok((stream, from)) = listener.accept().await else {
             tokio::time::sleep(REST).await;
             continue;
@@ -185,6 +197,16 @@ fn response_to(answer: Result<Value, Refusal>) -> Response<Full<Bytes>> {
         _ => None,
     };
     response
+}
+
+impl Room {
+    pub(crate) fn reserve() -> Self {
+        Self(Descriptors::reserve(CONNECTIONS_MAX * DESCRIPTORS_OF_A_CONNECTION))
+    }
+
+    pub(crate) fn connections(&self) -> usize {
+        (self.0.count() / DESCRIPTORS_OF_A_CONNECTION).max(1)
+    }
 }
 
 impl Place {
