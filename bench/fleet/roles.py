@@ -135,6 +135,7 @@ class Share:
         address = f"{self.address}:{SEEDER_PORT + place}"
         join = f"--join {self.plan.service(0)} --token-file keys/join.token --region {REGIONS[number % len(REGIONS)]}"
         line = f"serve {join} --state seeder-{number} --listen {address} --public-address {address} --log-format text"
+        line += f" --up-mbit {self.plan.up_mbit}" if self.plan.up_mbit else ""
         seeder = self.machine.run("seeder", f"seeder-{number}", line, ["sh", "-c", 'read _; exec "$@"', "sh", "taskset", "-c", own], gate)
         seeder.on_event = self.mark
         return seeder

@@ -25,7 +25,8 @@ COPYING_S = 5
 
 
 def plan_of(given: argparse.Namespace) -> Plan:
-    return Plan(given.studio, given.seeders, given.shares, given.game_kib, given.hotfix_kib, given.key_interval, given.time_scale)
+    sizes = given.seeders, given.shares, given.game_kib, given.hotfix_kib
+    return Plan(given.studio, *sizes, given.key_interval, given.time_scale, given.up_mbit)
 
 
 def play(given: argparse.Namespace) -> None:
@@ -90,6 +91,7 @@ def parse() -> argparse.Namespace:
         it.add_argument("--game-kib", type=int, default=2048)
         it.add_argument("--hotfix-kib", type=int, default=1024)
         it.add_argument("--key-interval", type=int, default=5, help="in seconds")
+        it.add_argument("--up-mbit", type=float, help="each seeder's limit; by default none")
         it.add_argument("--time-scale", type=float, default=1, help="multiplies every time in the timetable")
     for it in [everything, studio, share]:
         it.add_argument("--out", type=Path, required=True, help="the folder for summaries")
