@@ -26,6 +26,10 @@ const READERS_MAX: (usize, usize) = (24, 8);
 /// A worker that is taking in a block is left so many more, since waking another would cost about as much as each.
 const BRIEF_JOBS_EACH: usize = 8;
 
+/// Each decoding holds a generation in memory. So another begins beside it only once so many blocks have arrived
+/// meanwhile, which takes a line that is half as fast as a core.
+const ARRIVALS_BEHIND: usize = 16;
+
 /// Jobs that write have threads of their own. A write can wait seconds for a busy disk, and
 /// uploads and verdicts, which are served from the cache, must not wait with it.
 ///
@@ -57,6 +61,10 @@ struct Queue {
     /// How many more jobs may begin that are not of the first priority. A writer's each hold a whole
     /// generation in memory, and a key releases many at once, so those run one at a time.
     places: usize,
+    /// How many of the jobs that are running [decode](Job::decodes).
+    decoding: usize,
+    /// The blocks that have arrived since the last of those began.
+    arrivals: usize,
 }
 
 /// What the queue counts of a running job.
@@ -64,6 +72,7 @@ struct Queue {
 struct Running {
     has_place: bool,
     is_brief: bool,
+    decodes: bool,
 }
 
 impl Workers {
@@ -138,8 +147,12 @@ impl Drop for Workers {
 }
 
 impl Queue {
-    fn has_job(&self) -> bool {
-        self.jobs.values().next().is_some_and(|job| self.places > 0 || !needs_place(job))
+    /// The first job that may begin.
+    fn next(&self) -> Option<(u8, u64)> {
+        let may_decode = self.decoding == 0 || self.arrivals >= ARRIVALS_BEHIND;
+        let mut placed =
+            self.jobs.iter().take_while(|(_, job)| self.places > 0 || !needs_place(job));
+        placed.find(|(_, job)| may_decode || !job.decodes()).map(|(&key, _)| key)
     }
 
     /// Whether the workers that are awake will soon have done all. Only blocks wait behind a write that stalls.
@@ -173,6 +186,7 @@ impl Shared {
         let mut queue = self.lock();
         for job in jobs {
             queue.submitted += 1;
+            queue.arrivals += usize::from(job.is_brief());
             let place = (job.priority(), queue.submitted);
             queue.jobs.insert(place, job);
         }
@@ -184,13 +198,16 @@ impl Shared {
         let mut queue = self.lock();
         queue.places += usize::from(last.has_place);
         queue.brief -= usize::from(last.is_brief);
+        queue.decoding -= usize::from(last.decodes);
         while !queue.closed {
-            if queue.has_job()
-                && let Some((_, job)) = queue.jobs.pop_first()
-            {
-                *last = Running { has_place: needs_place(&job), is_brief: job.is_brief() };
+            if let Some(job) = queue.next().and_then(|key| queue.jobs.remove(&key)) {
+                let (is_brief, decodes) = (job.is_brief(), job.decodes());
+                *last = Running { has_place: needs_place(&job), is_brief, decodes };
                 queue.places -= usize::from(last.has_place);
                 queue.brief += usize::from(last.is_brief);
+                if decodes {
+                    (queue.decoding, queue.arrivals) = (queue.decoding + 1, 0);
+                }
                 let store = queue.store.clone().expect("it is set before any thread starts");
                 self.wake_one_if_needed(queue);
                 return Some((job, store));
@@ -205,7 +222,7 @@ impl Shared {
     /// Each worker that finds more than its own job wakes the next. A notification is a system
     /// call even when nobody waits, hence the count of sleepers.
     fn wake_one_if_needed(&self, queue: MutexGuard<'_, Queue>) {
-        let needed = queue.sleepers > 0 && queue.has_job() && !queue.is_in_hand();
+        let needed = queue.sleepers > 0 && queue.next().is_some() && !queue.is_in_hand();
         drop(queue);
         if needed {
             self.changed.notify_one();

@@ -100,7 +100,7 @@ pub use survey::{Answer, Standing, Survey};
 pub use terms::{MIRRORS_MAX, ORIGINS_MAX, Origin, Terms, TermsError};
 pub use ticket::{GameGrant, Grant, Ticket};
 pub use time::{OriginTimes, TimeBounds};
-pub use tree::Opening;
+pub use tree::{Matcher, Opening};
 pub use tripwire::{TRIPWIRES, Tripwire, TripwireRelease, TripwireTags};
 pub use voucher::{Giver, Voucher};
 pub use web_url::{UrlError, WebUrl};

@@ -18,7 +18,7 @@ use self::body::{
 use self::folders::Folders;
 pub(crate) use self::swarm::Subject;
 use crate::domain::Derive;
-use crate::tree::Subtree;
+use crate::tree::{Matcher, Subtree};
 use crate::{
     Digest, Followed, Game, Identity, Layout, LayoutError, Ledger, Listing, ListingError, Memory,
     ORIGINS_MAX, Object, PatchId, PeerId, SeederList, Statement, Terms, TermsError, VerifyError,
@@ -383,12 +383,16 @@ impl Manifest {
 
     /// Whether `bytes` starts with the generation's part of the file. Padding is not looked at.
     pub fn matches(&self, generation: u32, bytes: &[u8]) -> bool {
-        let layout = self.layout();
-        match (self.generation_value(generation), bytes.get(..layout.file_len(generation))) {
-            (Ok(value), Some(bytes)) => {
-                Subtree::generation(layout, generation).value(bytes) == value
-            }
-            _ => false,
+        let mut matcher = self.matcher(generation);
+        matcher.add(bytes);
+        matcher.matches()
+    }
+
+    /// The same question, for a generation that comes in pieces.
+    pub fn matcher(&self, generation: u32) -> Matcher {
+        match self.generation_value(generation) {
+            Ok(value) => Subtree::generation(self.layout(), generation).matcher(Some(value)),
+            Err(_) => Subtree::whole(0).matcher(None),
         }
     }
 
@@ -400,9 +404,14 @@ impl Manifest {
         buffer: &mut [u8],
         mut read: impl FnMut(u64, &mut [u8]) -> Result<(), E>,
     ) -> Result<bool, E> {
-        let Ok(value) = self.generation_value(generation) else { return Ok(false) };
-        let read = |at, piece: &mut [u8]| read(self.layout().offset(generation) + at, piece);
-        Ok(Subtree::generation(self.layout(), generation).value_in_pieces(buffer, read)? == value)
+        let (layout, mut matcher) = (self.layout(), self.matcher(generation));
+        let (len, step) = (layout.file_len(generation), buffer.len());
+        for start in (0..len).step_by(step) {
+            let piece = &mut buffer[..step.min(len - start)];
+            read(layout.offset(generation) + start as u64, piece)?;
+            matcher.add(piece);
+        }
+        Ok(matcher.matches())
     }
 
     pub(crate) fn generation_value(&self, generation: u32) -> Result<Digest, VerifyError> {

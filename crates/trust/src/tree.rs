@@ -28,6 +28,27 @@ pub(crate) struct Subtree {
     is_root: bool,
 }
 
+/// Hashes a generation that comes in pieces.
+pub struct Matcher {
+    subtree: Subtree,
+    hasher: blake3::Hasher,
+    expected: Option<Digest>,
+}
+
+impl Matcher {
+    /// Takes the next piece. Padding is not looked at.
+    pub fn add(&mut self, piece: &[u8]) {
+        let missing = self.subtree.len - self.hasher.count();
+        self.hasher.update(&piece[..piece.len().min(missing as usize)]);
+    }
+
+    /// Whether the pieces began with the generation's part of the file.
+    pub fn matches(&self) -> bool {
+        let is_whole = self.hasher.count() == self.subtree.len;
+        self.expected.is_some_and(|it| is_whole && it == self.subtree.finish(&self.hasher))
+    }
+}
+
 impl Subtree {
     pub(crate) fn whole(len: u64) -> Self {
         Self { offset: 0, len, is_root: true }
@@ -49,19 +70,9 @@ impl Subtree {
         self.finish(self.hasher().update(bytes))
     }
 
-    /// The subtree's value, with `read` giving its bytes from each offset in it, a buffer at a time.
-    pub(crate) fn value_in_pieces<E>(
-        self,
-        buffer: &mut [u8],
-        mut read: impl FnMut(u64, &mut [u8]) -> Result<(), E>,
-    ) -> Result<Digest, E> {
-        let (mut hasher, step) = (self.hasher(), buffer.len());
-        for start in (0..self.len).step_by(step) {
-            let piece = &mut buffer[..step.min((self.len - start) as usize)];
-            read(start, piece)?;
-            hasher.update(piece);
-        }
-        Ok(self.finish(&hasher))
+    /// Compares the subtree's value with `expected`, if there is one, once its bytes have come.
+    pub(crate) fn matcher(self, expected: Option<Digest>) -> Matcher {
+        Matcher { subtree: self, hasher: self.hasher(), expected }
     }
 
     fn hasher(self) -> blake3::Hasher {

@@ -4,11 +4,10 @@
 //! then made again, and nothing else: a proof holds only for the bytes that were signed.
 
 use std::io;
-use std::ops::Range;
 
 use patchswarm_trust::{Audit, Blend, Conviction, PeerId, Print, Quote, Review};
 
-use super::{Disk, Held, Place, Scratch, Store, sized};
+use super::{Held, Scratch, Store};
 use crate::{Arrival, LinkId};
 
 /// The blocks that are audited together: all that wait in a generation, or one signer's.
@@ -50,13 +49,9 @@ impl Store {
     }
 
     /// An error names the generation, which has rotted.
-    pub(super) fn review(
-        &self,
-        audit: &Audit,
-        scratch: &mut Scratch,
-    ) -> io::Result<Result<Option<Review>, u32>> {
-        let bytes = self.load(audit.generation, scratch)?.ok_or(audit.generation);
-        Ok(bytes.map(|bytes| audit.review(&self.manifest, bytes)))
+    pub(super) fn review(&self, audit: &Audit) -> io::Result<Result<Option<Review>, u32>> {
+        let review = self.load(audit.generation, |bytes| audit.review(&self.manifest, bytes))?;
+        Ok(review.ok_or(audit.generation))
     }
 
     /// The quote is true, and of these blocks' generation.
@@ -79,22 +74,5 @@ impl Store {
             }
         }
         Ok(refuted)
-    }
-
-    fn part<'a>(
-        &self,
-        held: &'a Held,
-        range: Range<usize>,
-        scratch: &'a mut Scratch,
-    ) -> io::Result<&'a [u8]> {
-        match &held.place {
-            Place::Spare(payload) => Ok(&payload[range]),
-            Place::Slot(slot) => {
-                let start = self.slot_offset(held.header().generation(), *slot);
-                let buffer = sized(&mut scratch.tile, range.len());
-                self.disk.read(start + range.start as u64, buffer)?;
-                Ok(buffer)
-            }
-        }
     }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use patchswarm_trust::SignedHeader;
 
 use super::leftovers::{LABEL_LEN, end_of_labels, signed_label};
-use super::{Disk, Held, Place, Scratch, Store, sized};
+use super::{Disk, Held, Place, Scratch, Store};
 use crate::Arrival;
 
 const HEAD_LEN: usize = size_of::<u32>() + LABEL_LEN;
@@ -72,7 +72,7 @@ impl Store {
         if head == [0; HEAD_LEN] || generation >= layout.generations() {
             return None;
         }
-        let payload = sized(&mut scratch.tile, layout.block_len_of(generation));
+        let payload = scratch.tile.sized(layout.block_len_of(generation));
         labels.read(at + HEAD_LEN as u64, payload).ok()?;
         let (header, payload) = self.verify_label(generation, head.last_chunk()?, payload)?;
         Some((place, header, payload))

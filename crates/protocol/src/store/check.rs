@@ -1,13 +1,14 @@
 //! The MAC gate: the only way from a held block to one that can be mixed.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use patchswarm_coding::{Coefficients, Tag};
 use patchswarm_trust::{MacKey, Page, PeerId, SignedHeader, Ticket};
 
-use super::{Arrived, Disk, Held, Place, Scratch, Sealed, Store, sized};
+use super::{Arrived, Disk, Held, Place, Scratch, Sealed, Store};
 use crate::Arrival;
 
 /// Passed the MAC under a key that was secret when it arrived.
@@ -67,13 +68,14 @@ impl Store {
         sender: (PeerId, Option<Arc<Ticket>>),
         slot: Option<u8>,
     ) -> io::Result<Option<Held>> {
-        let Some(held) = arrived.verify(&self.manifest, &self.batches, sender, slot) else {
+        let Some(mut held) = arrived.verify(&self.manifest, &self.batches, sender, slot) else {
             return Ok(None);
         };
         if let Some(slot) = slot {
             let block = arrived.block();
             self.disk.write(self.slot_offset(block.generation, slot), &block.payload)?;
             self.label(slot, held.header());
+            held.recent = self.recent.keep(&block.payload);
         }
         Ok(Some(held))
     }
@@ -113,12 +115,14 @@ impl Store {
         Ok(findings)
     }
 
+    /// Reads the slots themselves. If a set has failed its hash because one has rotted, its sender must not be blamed.
     pub(super) fn recall(
         &self,
         blocks: Vec<Held>,
         scratch: &mut Scratch,
     ) -> io::Result<Vec<(Held, Option<Bytes>)>> {
-        let recall = |held: Held| {
+        let recall = |mut held: Held| {
+            held.recent = None;
             let payload = signed_copy(held.header(), self.payload(&held, scratch)?);
             Ok((held, payload))
         };
@@ -130,13 +134,23 @@ impl Store {
         held: &'a Held,
         scratch: &'a mut Scratch,
     ) -> io::Result<&'a [u8]> {
-        let generation = held.header().generation();
-        match &held.place {
-            Place::Spare(payload) => Ok(payload),
-            Place::Slot(slot) => {
-                let buffer =
-                    sized(&mut scratch.tile, self.manifest.layout().block_len_of(generation));
-                self.disk.read(self.slot_offset(generation, *slot), buffer)?;
+        let len = self.manifest.layout().block_len_of(held.header().generation());
+        self.part(held, 0..len, scratch)
+    }
+
+    pub(super) fn part<'a>(
+        &self,
+        held: &'a Held,
+        range: Range<usize>,
+        scratch: &'a mut Scratch,
+    ) -> io::Result<&'a [u8]> {
+        match (&held.place, &held.recent) {
+            (Place::Spare(payload), _) => Ok(&payload[range]),
+            (Place::Slot(_), Some(recent)) => Ok(&recent.payload[range]),
+            (Place::Slot(slot), None) => {
+                let start = self.slot_offset(held.header().generation(), *slot);
+                let buffer = scratch.tile.sized(range.len());
+                self.disk.read(start + range.start as u64, buffer)?;
                 Ok(buffer)
             }
         }

@@ -121,14 +121,17 @@ impl Store {
     /// If the catalogue lists none of the homes' releases.
     pub fn holding(&self, catalogue: &Catalogue, homes: &[Home]) -> Self {
         let manifest = catalogue.manifest().clone();
+        let disk = self.disk.over(self.disk.homes.moved_to(catalogue, homes));
+        self.source_tags.retain(|number| disk.homes.of(number).is_some());
         Self {
             identity: self.identity.clone(),
-            disk: self.disk.over(self.disk.homes.moved_to(catalogue, homes)),
+            disk,
+            recent: self.recent.clone(),
             page_file: self.page_file.clone(),
             private: self.private.extended_to(&manifest),
-            source_tags: self.source_tags.extended_to(manifest.layout().generations()),
+            source_tags: self.source_tags.clone(),
             batches: Default::default(),
-            idle_buffers: Default::default(),
+            pool: self.pool.clone(),
             manifest,
         }
     }

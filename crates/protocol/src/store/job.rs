@@ -249,6 +249,11 @@ impl Job {
         ) || self.uses_the_page_file()
     }
 
+    /// Whether it decodes a generation, and holds all of that in memory meanwhile.
+    pub fn decodes(&self) -> bool {
+        matches!(*self.0, Task::Solve { .. })
+    }
+
     /// Whether it only takes in one block, which costs little more than waking a thread.
     pub fn is_brief(&self) -> bool {
         matches!(*self.0, Task::Receive { .. })
@@ -290,7 +295,7 @@ impl Store {
                 Done::Mixed(order, mixed)
             }
             Task::Inspect { generation } => self.inspect(generation, scratch)?,
-            Task::Probe { generation } => self.probe(generation, scratch),
+            Task::Probe { generation } => self.probe(generation),
             Task::Resume { places, shelf } => self.resume(places, shelf, scratch),
             Task::Shelve(blocks) => Done::Shelved(self.shelve(blocks)),
             Task::Unshelve(places) => Done::Unshelved(self.unshelve(places, scratch)),
@@ -307,12 +312,10 @@ impl Store {
                 let judgement = self.judge(&header, &payload, scratch)?;
                 Done::Judged { source, header, payload, judgement }
             }
-            Task::Compare { link, signer, sketch } => {
-                self.compare(link, signer, &sketch, scratch)?
-            }
-            Task::Convict { link, excerpt } => self.convict(link, excerpt, scratch)?,
+            Task::Compare { link, signer, sketch } => self.compare(link, signer, &sketch)?,
+            Task::Convict { link, excerpt } => self.convict(link, excerpt)?,
             Task::Blend(recipe) => Done::Blended(self.blend(&recipe, scratch)?, recipe),
-            Task::Review { id, audit } => Done::Reviewed(id, self.review(&audit, scratch)?),
+            Task::Review { id, audit } => Done::Reviewed(id, self.review(&audit)?),
             Task::Refute { link, quote, blocks } => {
                 Done::Refuted(link, quote.generation, self.refute(&quote, &blocks, scratch)?)
             }
@@ -330,12 +333,11 @@ impl Store {
         Ok(Outcome(Box::new(done), job.1, is_a_trial))
     }
 
-    fn convict(&self, link: LinkId, excerpt: Excerpt, scratch: &mut Scratch) -> io::Result<Done> {
-        Ok(match self.load(excerpt.generation, scratch)? {
-            Some(bytes) => {
-                Done::Convicted { link, conviction: excerpt.convict(&self.manifest, bytes) }
-            }
-            None => Done::Damaged { generation: excerpt.generation },
+    fn convict(&self, link: LinkId, excerpt: Excerpt) -> io::Result<Done> {
+        let generation = excerpt.generation;
+        Ok(match self.load(generation, |bytes| excerpt.convict(&self.manifest, bytes))? {
+            Some(conviction) => Done::Convicted { link, conviction },
+            None => Done::Damaged { generation },
         })
     }
 
@@ -367,8 +369,8 @@ impl Store {
     }
 
     /// An error is an answer too.
-    fn probe(&self, generation: u32, scratch: &mut Scratch) -> Done {
-        self.load(generation, scratch).ok();
+    fn probe(&self, generation: u32) -> Done {
+        self.load(generation, |_| {}).ok();
         Done::Probed
     }
 
@@ -378,19 +380,11 @@ impl Store {
         Done::Resumed(self.order_of_inspection(), backed_up.collect(), shelved)
     }
 
-    fn compare(
-        &self,
-        link: LinkId,
-        signer: PeerId,
-        sketch: &Sketch,
-        scratch: &mut Scratch,
-    ) -> io::Result<Done> {
-        Ok(match self.load(sketch.generation, scratch)? {
-            Some(bytes) => {
-                let chunk = sketch.wrong_chunk(&self.manifest, bytes);
-                Done::Compared { link, signer, salt: sketch.salt, chunk }
-            }
-            None => Done::Damaged { generation: sketch.generation },
+    fn compare(&self, link: LinkId, signer: PeerId, sketch: &Sketch) -> io::Result<Done> {
+        let generation = sketch.generation;
+        Ok(match self.load(generation, |bytes| sketch.wrong_chunk(&self.manifest, bytes))? {
+            Some(chunk) => Done::Compared { link, signer, salt: sketch.salt, chunk },
+            None => Done::Damaged { generation },
         })
     }
 }

@@ -13,7 +13,8 @@ use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, encode};
 use patchswarm_trust::{BatchSignature, Block, Digest, Manifest, PeerId, SignedHeader, Ticket};
 
 use super::homes::Site;
-use super::{Disk, Scratch, Store, sized};
+use super::source_tags::Tags;
+use super::{Disk, Scratch, Store};
 
 /// Enough to tell a slot that has been rewritten, lost or damaged since it was labelled.
 const CHECK_LEN: usize = 8;
@@ -110,14 +111,22 @@ impl Store {
         generation: u32,
         scratch: &mut Scratch,
     ) -> io::Result<Vec<Leftover>> {
-        let Some(expected) = self.source_tags[generation as usize].get() else {
-            return Ok(Vec::new());
-        };
+        let Some(expected) = self.source_tags.get(generation) else { return Ok(Vec::new()) };
+        let len = self.manifest.layout().padded_len(generation);
+        self.pool.with(len, |bytes| self.salvage_in(generation, &expected, bytes, scratch))
+    }
+
+    fn salvage_in(
+        &self,
+        generation: u32,
+        expected: &Tags,
+        bytes: &mut [u8],
+        scratch: &mut Scratch,
+    ) -> io::Result<Vec<Leftover>> {
         let layout = self.manifest.layout();
-        let bytes = sized(&mut scratch.generation, layout.padded_len(generation));
         self.read_source(generation, 0, bytes)?;
         let tags = self.private.source_tags(generation, bytes);
-        let payload = sized(&mut scratch.tile, layout.block_len_of(generation));
+        let payload = scratch.tile.sized(layout.block_len_of(generation));
         let mut found = Vec::new();
         for block in (0..GENERATION_BLOCKS).filter(|&block| tags[block] == expected[block]) {
             let (slot, coefficients) = (block as u8, Coefficients::unit(block));
@@ -139,7 +148,7 @@ impl Store {
         else {
             return Ok(Vec::new());
         };
-        let payload = sized(&mut scratch.tile, self.manifest.layout().block_len_of(generation));
+        let payload = scratch.tile.sized(self.manifest.layout().block_len_of(generation));
         let mut found = Vec::new();
         for (slot, kept) in (0..).zip(kept).filter(|(_, kept)| *kept != [0; HEAD_LEN]) {
             let coefficients = Coefficients(std::array::from_fn(|i| kept[i]));

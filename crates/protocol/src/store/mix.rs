@@ -6,7 +6,7 @@ use std::ops::Range;
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, Tag, encode_onto, recode};
 use patchswarm_trust::{Block, Date, SignedHeader};
 
-use super::{Checked, Disk, Scratch, Store, sized};
+use super::{Buffer, Checked, Disk, Scratch, Store};
 use crate::LinkId;
 
 /// The bytes of each block that are mixed at a time. Thirty-two such strips fit the second-level
@@ -85,7 +85,7 @@ impl Store {
         }
         let mut payloads = empty_payloads(order, block_len);
         for strip in strips(len, STRIP_LEN * GENERATION_BLOCKS) {
-            let tile = sized(&mut scratch.tile, strip.len());
+            let tile = scratch.tile.sized(strip.len());
             self.read_source(generation, strip.start, tile)?;
             encode_onto(tile, weights, &mut payloads);
         }
@@ -135,9 +135,9 @@ impl Store {
         generation: u32,
         slots: &[u8],
         strip: &Range<usize>,
-        tile: &'a mut Vec<u8>,
+        tile: &'a mut Buffer,
     ) -> io::Result<Vec<&'a [u8]>> {
-        let rows = sized(tile, strip.len() * slots.len()).chunks_exact_mut(strip.len());
+        let rows = tile.sized(strip.len() * slots.len()).chunks_exact_mut(strip.len());
         rows.zip(slots)
             .map(|(row, &slot)| {
                 self.disk.read(self.slot_offset(generation, slot) + strip.start as u64, row)?;
@@ -163,9 +163,11 @@ fn extend(payloads: &mut [Vec<u8>], len: usize) -> Vec<&mut [u8]> {
 }
 
 /// That range of the file's bytes, with zeros for what lies past their end.
-fn padded<'a>(file: &'a [u8], range: Range<usize>, tile: &'a mut Vec<u8>) -> &'a [u8] {
+fn padded<'a>(file: &'a [u8], range: Range<usize>, tile: &'a mut Buffer) -> &'a [u8] {
     file.get(range.clone()).unwrap_or_else(|| {
-        file[range.start.min(file.len())..].clone_into(tile);
-        sized(tile, range.len())
+        let (rest, tile) = (&file[range.start.min(file.len())..], tile.sized(range.len()));
+        tile[..rest.len()].copy_from_slice(rest);
+        tile[rest.len()..].fill(0);
+        tile
     })
 }

@@ -6,6 +6,7 @@
 
 mod audit;
 mod backup;
+mod buffers;
 mod check;
 mod copies;
 mod homes;
@@ -13,20 +14,24 @@ mod job;
 mod leftovers;
 mod mix;
 mod page_file;
+mod recent;
 mod screen;
 mod sealed;
 mod solve;
 mod source;
+mod source_tags;
 
 use std::io;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 
 use patchswarm_trust::{Catalogue, Identity, Manifest, PrivateMac, VerifiedBatches};
 use rand::CryptoRng;
 
+use self::buffers::{Buffer, Pool};
 use self::copies::Overlaid;
 use self::homes::Homes;
-use self::source::SourceTags;
+use self::recent::Budget;
+use self::source_tags::SourceTags;
 pub(crate) use audit::{Recipe, Refuted, Subject};
 pub(crate) use backup::BackedUp;
 pub(crate) use check::{Checked, Finding, Trial};
@@ -69,24 +74,21 @@ pub struct Store {
     manifest: Arc<Manifest>,
     identity: Identity,
     disk: Overlaid,
+    recent: Budget,
     page_file: OnceLock<Arc<dyn Disk>>,
 
     /// Never leaves this process, so what passes under it needs no delay and no stamp.
     private: PrivateMac,
-    /// Each generation's tags under `private`, made from a buffer that matched the manifest.
-    source_tags: SourceTags,
+    source_tags: Arc<SourceTags>,
     batches: VerifiedBatches,
-    /// Buffers to decode in. They are shared, so there are only as many as have been needed at once.
-    idle_buffers: Mutex<Vec<Vec<u8>>>,
+    pool: Arc<Pool>,
 }
 
 /// One worker thread's buffers, kept between jobs.
 #[derive(Default)]
 pub struct Scratch {
-    /// Up to a whole generation.
-    generation: Vec<u8>,
     /// Small enough to stay in the processor's cache between the read and the kernel.
-    tile: Vec<u8>,
+    tile: Buffer,
 }
 
 impl Store {
@@ -98,30 +100,28 @@ impl Store {
         rng: &mut impl CryptoRng,
     ) -> Self {
         let private = PrivateMac::new(&manifest, rng);
-        let source_tags = SourceTags::default().extended_to(manifest.layout().generations());
         let disk = Overlaid::new(Homes::new(&Catalogue::new(&manifest), disk));
         Self {
             manifest,
             identity,
             disk,
+            recent: Budget::default(),
             page_file: OnceLock::new(),
             private,
-            source_tags,
+            source_tags: Arc::default(),
             batches: VerifiedBatches::default(),
-            idle_buffers: Mutex::default(),
+            pool: Arc::default(),
         }
+    }
+
+    /// Keeps up to so many `bytes` of the blocks that await a key in memory too, which saves reading them back.
+    pub fn with_recent_blocks(mut self, bytes: usize) -> Self {
+        self.recent = Budget::new(bytes);
+        self
     }
 
     fn slot_offset(&self, generation: u32, slot: u8) -> u64 {
         let layout = self.manifest.layout();
         layout.offset(generation) + u64::from(slot) * layout.block_len_of(generation) as u64
     }
-}
-
-/// The first `len` bytes of a buffer that only ever grows.
-fn sized(buffer: &mut Vec<u8>, len: usize) -> &mut [u8] {
-    if buffer.len() < len {
-        buffer.resize(len, 0);
-    }
-    &mut buffer[..len]
 }

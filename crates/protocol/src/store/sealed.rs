@@ -21,6 +21,7 @@ use patchswarm_trust::{
 };
 use rand::{CryptoRng, RngExt};
 
+use super::recent::Recent;
 use crate::Arrival;
 
 /// Orders a node's arrivals, nonces and keys among themselves. Freshness rests on this, and not on a clock.
@@ -66,6 +67,7 @@ pub(crate) struct Held {
     header: SignedHeader,
     is_leftover: bool,
     pub(crate) place: Place,
+    pub(super) recent: Option<Arc<Recent>>,
 }
 
 /// Where a held block's payload is.
@@ -120,14 +122,14 @@ impl Arrived {
     ) -> Option<Held> {
         let header = self.block.verify_with(manifest, &signer, known).ok()?.with_ticket(ticket);
         let place = slot.map_or_else(|| Place::Spare(self.block.payload.clone()), Place::Slot);
-        Some(Held { arrival: self.arrival, header, is_leftover: false, place })
+        Some(Held { arrival: self.arrival, header, is_leftover: false, place, recent: None })
     }
 }
 
 impl Held {
     /// A block from an earlier run, whose signature has just been verified again.
     pub(crate) fn leftover(serials: &mut Serials, header: SignedHeader, place: Place) -> Self {
-        Self { arrival: serials.next(), header, is_leftover: true, place }
+        Self { arrival: serials.next(), header, is_leftover: true, place, recent: None }
     }
 
     /// Such a block can fail, or be cleared, but is never mixed.

@@ -1,13 +1,14 @@
 //! Work on decoded generations. Each buffer is checked before anything rests on it.
 
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use patchswarm_coding::{GENERATION_BLOCKS, Tag};
+use patchswarm_coding::Tag;
 use patchswarm_trust::{Conviction, Page, PageKey, Proof, SignedHeader};
 
 use super::mix::strips;
-use super::{Disk, Scratch, Store, sized};
+use super::source_tags::Tags;
+use super::{Disk, Scratch, Store};
 
 /// What is hashed or tagged at a time when nothing else needs the bytes. It stays in the processor's cache,
 /// and lets a peer verify on many threads without holding a generation for each.
@@ -15,31 +16,6 @@ const PIECE_LEN: usize = 128 << 10;
 
 /// Under hundreds of keys it is their sums that leave the cache, so fewer pieces are better.
 const TAGGED_PIECE_LEN: usize = 512 << 10;
-
-/// Each generation's private tags, in one run for each time that the catalogue has grown. All its stores share them.
-#[derive(Clone, Default)]
-pub(super) struct SourceTags(Vec<(usize, Arc<[Tags]>)>);
-
-type Tags = OnceLock<[Tag; GENERATION_BLOCKS]>;
-
-impl SourceTags {
-    pub(super) fn extended_to(&self, generations: u32) -> Self {
-        let (mut runs, start) =
-            (self.0.clone(), self.0.last().map_or(0, |(start, run)| start + run.len()));
-        let new = start..generations as usize;
-        runs.extend((!new.is_empty()).then(|| (start, new.map(|_| OnceLock::new()).collect())));
-        Self(runs)
-    }
-}
-
-impl std::ops::Index<usize> for SourceTags {
-    type Output = Tags;
-
-    fn index(&self, generation: usize) -> &Tags {
-        let (start, run) = &self.0[self.0.partition_point(|it| it.0 <= generation) - 1];
-        &run[generation - start]
-    }
-}
 
 pub(crate) enum Judgement {
     Good,
@@ -63,16 +39,18 @@ impl Store {
     ) -> io::Result<Judgement> {
         let generation = header.generation();
         // Clearing a good block takes one pass over it, so false accusations cost us little.
-        if let Some(tags) = self.source_tags[generation as usize].get() {
-            let tag = self.private.tag(generation, header.coefficients(), payload);
-            if tag == Tag::combine(header.coefficients(), tags) {
-                return Ok(Judgement::Good);
-            }
+        let Some(tags) = self.source_tags(generation, scratch)? else {
+            return Ok(Judgement::Damaged);
+        };
+        let tag = self.private.tag(generation, header.coefficients(), payload);
+        if tag == Tag::combine(header.coefficients(), &tags) {
+            return Ok(Judgement::Good);
         }
-        let Some(bytes) = self.load(generation, scratch)? else { return Ok(Judgement::Damaged) };
-        self.remember_source(generation, bytes);
-        Ok(Proof::build(&self.manifest, header, payload, bytes)
-            .map_or(Judgement::Good, |conviction| Judgement::Guilty(Box::new(conviction))))
+        let judged = self.load(generation, |bytes| {
+            Proof::build(&self.manifest, header, payload, bytes)
+                .map_or(Judgement::Good, |conviction| Judgement::Guilty(Box::new(conviction)))
+        });
+        Ok(judged?.unwrap_or(Judgement::Damaged))
     }
 
     /// One rotten bit would fail nearly every honest block of the generation, so the very bytes
@@ -87,18 +65,18 @@ impl Store {
         let mut taggers =
             Vec::from_iter(keys.iter().map(|key| key.tagger(&self.manifest, generation)));
         let mut add = |piece: &[u8]| taggers.iter_mut().for_each(|tagger| tagger.add(piece));
-        let matches = match self.source_tags[generation as usize].get() {
-            None => self.hash_and_remember(generation, scratch, add)?,
+        let matches = match self.source_tags.get(generation) {
+            None => self.hash_and_remember(generation, scratch, add)?.is_some(),
             Some(expected) => {
                 let mut check = self.private.tagger(generation);
                 for range in strips(self.manifest.layout().padded_len(generation), TAGGED_PIECE_LEN)
                 {
-                    let piece = sized(&mut scratch.tile, range.len());
+                    let piece = scratch.tile.sized(range.len());
                     self.read_source(generation, range.start, piece)?;
                     check.add(piece);
                     add(piece);
                 }
-                check.finish() == *expected
+                check.finish() == expected
             }
         };
         if !matches {
@@ -112,12 +90,11 @@ impl Store {
         &self,
         generation: u32,
         scratch: &mut Scratch,
-    ) -> io::Result<Option<[Tag; GENERATION_BLOCKS]>> {
-        let tags = &self.source_tags[generation as usize];
-        if tags.get().is_none() {
-            self.hash_and_remember(generation, scratch, |_| {})?;
+    ) -> io::Result<Option<Tags>> {
+        match self.source_tags.get(generation) {
+            None => self.hash_and_remember(generation, scratch, |_| {}),
+            known => Ok(known),
         }
-        Ok(tags.get().copied())
     }
 
     /// Makes the private tags if the generation matches, and shows the very same pieces to `also`.
@@ -126,17 +103,11 @@ impl Store {
         generation: u32,
         scratch: &mut Scratch,
         mut also: impl FnMut(&[u8]),
-    ) -> io::Result<bool> {
+    ) -> io::Result<Option<Tags>> {
         let (manifest, buffer) = (&self.manifest, self.piece_buffer(scratch));
         let read = |at, piece: &mut [u8]| self.disk.read(at, piece).map(|()| also(piece));
         let made = self.private.source_tags_in_pieces(manifest, generation, buffer, read)?;
-        Ok(made.map(|made| self.source_tags[generation as usize].get_or_init(|| made)).is_some())
-    }
-
-    /// `bytes` has just matched the manifest.
-    pub(super) fn remember_source(&self, generation: u32, bytes: &[u8]) {
-        self.source_tags[generation as usize]
-            .get_or_init(|| self.private.source_tags(generation, bytes));
+        Ok(made.inspect(|&made| self.source_tags.insert(generation, made)))
     }
 
     /// Reads from `start` within a generation. Bytes past the patch's end count as zero,
@@ -162,18 +133,19 @@ impl Store {
     }
 
     fn piece_buffer<'a>(&self, scratch: &'a mut Scratch) -> &'a mut [u8] {
-        sized(&mut scratch.tile, PIECE_LEN.min(self.manifest.layout().padded_len_max()))
+        scratch.tile.sized(PIECE_LEN.min(self.manifest.layout().padded_len_max()))
     }
 
-    /// The padded generation, if it matches the manifest.
-    pub(super) fn load<'a>(
+    /// Shows `work` the padded generation, if that matches the manifest.
+    pub(super) fn load<T>(
         &self,
         generation: u32,
-        scratch: &'a mut Scratch,
-    ) -> io::Result<Option<&'a [u8]>> {
-        let bytes = sized(&mut scratch.generation, self.manifest.layout().padded_len(generation));
-        self.fetch(generation);
-        self.read_source(generation, 0, bytes)?;
-        Ok(self.manifest.matches(generation, bytes).then_some(&*bytes))
+        work: impl FnOnce(&[u8]) -> T,
+    ) -> io::Result<Option<T>> {
+        self.pool.with(self.manifest.layout().padded_len(generation), |bytes| {
+            self.fetch(generation);
+            self.read_source(generation, 0, bytes)?;
+            Ok(self.manifest.matches(generation, bytes).then(|| work(bytes)))
+        })
     }
 }
