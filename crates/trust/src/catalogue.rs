@@ -1,8 +1,11 @@
 //! One numbering for the objects of several releases.
 
+mod table;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use self::table::{ABSENT, Table};
 use crate::layout::GENERATIONS_MAX;
 use crate::{Manifest, Object, PatchId};
 
@@ -12,9 +15,6 @@ const GENERATION_BITS: u32 = GENERATIONS_MAX.ilog2();
 /// Releases that one catalogue can list in its life.
 pub const SLOTS_MAX: usize = 4096;
 const _: () = assert!(SLOTS_MAX.ilog2() + GENERATION_BITS == u32::BITS);
-
-/// Stands for an object that a release does not list.
-const ABSENT: u32 = u32::MAX;
 
 /// The distinct objects of some releases of one [swarm](Manifest::swarm), each with a **number**. The first
 /// release's numbers are its generations, and no number ever changes. Cheap to clone.
@@ -31,16 +31,17 @@ pub struct Numbering {
     release: PatchId,
     slot: u16,
     len: u32,
-    /// By generation, and by number. Both are empty for the first release, where the two are equal.
-    numbers: Vec<u32>,
-    generations: Vec<u32>,
+    /// By generation, and by number.
+    numbers: Table,
+    generations: Table,
 }
 
 impl Catalogue {
     /// Of this one release, or plain patch.
     pub fn new(first: &Manifest) -> Self {
         let (release, len) = (first.id(), first.layout().generations());
-        let numbering = Numbering { release, slot: 0, len, numbers: vec![], generations: vec![] };
+        let (numbers, generations) = (Table::identity(len), Table::identity(len));
+        let numbering = Numbering { release, slot: 0, len, numbers, generations };
         Self { manifest: Arc::new(first.clone()), releases: vec![Arc::new(numbering)] }
     }
 
@@ -63,11 +64,21 @@ impl Catalogue {
         let mut generations = vec![ABSENT; objects.len()];
         (0..).zip(&numbers).for_each(|(generation, &it)| generations[it as usize] = generation);
         let (slot, len) = (self.releases.len() as u16, numbers.len() as u32);
+        let (numbers, generations) = (Table::Dense(numbers), Table::Dense(generations));
         let numbering = Numbering { release: release.id(), slot, len, numbers, generations };
         Some(Self {
             manifest: Arc::new(self.manifest.with_objects(&objects).ok()?),
             releases: [&self.releases[..], &[Arc::new(numbering)]].concat(),
         })
+    }
+
+    /// Has a release that is no longer held take little memory. Each would otherwise keep a table as long as the whole catalogue.
+    pub fn compact(&mut self, release: PatchId) {
+        for numbering in self.releases.iter_mut().filter(|it| it.release == release) {
+            let (numbers, generations) =
+                (numbering.numbers.compacted(), numbering.generations.compacted());
+            *numbering = Arc::new(Numbering { numbers, generations, ..**numbering });
+        }
     }
 
     /// The first release, with the catalogue's objects for its generations.
@@ -130,12 +141,12 @@ impl Numbering {
 
     /// The number of one of its generations.
     pub fn number(&self, generation: u32) -> Option<u32> {
-        self.look_up(&self.numbers, generation)
+        self.numbers.get(generation)
     }
 
     /// The generation that has this number, if the release lists that object.
     pub fn generation(&self, number: u32) -> Option<u32> {
-        self.look_up(&self.generations, number)
+        self.generations.get(number)
     }
 
     /// What a neighbour that has this release in `slot` calls the object.
@@ -146,13 +157,6 @@ impl Numbering {
     /// The slot and the generation in a name.
     pub fn parts_of(name: u32) -> (u16, u32) {
         ((name >> GENERATION_BITS) as u16, name % (1 << GENERATION_BITS))
-    }
-
-    fn look_up(&self, table: &[u32], at: u32) -> Option<u32> {
-        match self.slot {
-            0 => (at < self.len).then_some(at),
-            _ => table.get(at as usize).copied().filter(|&it| it != ABSENT),
-        }
     }
 }
 

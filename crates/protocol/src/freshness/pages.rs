@@ -335,8 +335,17 @@ impl Pages {
 }
 
 fn capacity(cx: &Context) -> usize {
-    let all = if cx.is_source() { cx.generations() as usize } else { 0 };
+    let all = if cx.is_source() { held(cx).count() } else { 0 };
     (all * SOURCE_KEYS_CACHED).max(PLAYER_PAGES_MAX)
+}
+
+/// The generations whose pages can be asked for. A catalogue also lists the objects of releases that have been let go.
+fn held(cx: &Context) -> impl Iterator<Item = u32> {
+    let own = &cx.reaches.own;
+    let is_held = |&number: &u32| {
+        own.is_empty() || own.iter().any(|it| it.numbering.generation(number).is_some())
+    };
+    (0..cx.generations()).filter(is_held)
 }
 
 fn cache_size(cx: &Context, capacity: usize) -> NonZero<usize> {

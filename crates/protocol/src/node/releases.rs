@@ -169,6 +169,7 @@ impl Node {
     pub(super) fn let_go(&mut self, release: PatchId) {
         if self.statements.let_go(release) {
             self.holdings.tickets.remove(&release);
+            self.cx.reaches.catalogue.compact(release);
             self.cx.report(Event::LetGo { release });
             self.releases_changed((Stored::Unknown, &[]));
         }

@@ -63,9 +63,10 @@ impl Reads {
         }
     }
 
-    pub(super) fn extend(&mut self, generations: u32, rate: f64) {
+    /// Only so many of the `generations` are `held`, and the `rate` is for those.
+    pub(super) fn extend(&mut self, generations: u32, held: u32, rate: f64) {
         self.generations.resize(generations as usize, Plan::default());
-        self.cycle_max = cycle_max(generations, rate);
+        self.cycle_max = cycle_max(held, rate);
     }
 
     pub(super) fn advance_to(&mut self, now: u64) {

@@ -24,7 +24,7 @@ const JOB_PAGES_MAX: usize = 2048;
 /// Keys go by their [`Authority::serial_of`].
 pub(super) struct Tagging {
     /// By key and generation. Those of far keys are `filed` instead, if the disk takes them.
-    made: BTreeMap<u64, Vec<Option<Box<Page>>>>,
+    made: BTreeMap<u64, BTreeMap<u32, Box<Page>>>,
     filed: Filed,
     /// By generation: the keys whose pages were asked for and missing.
     missed: BTreeMap<u32, BTreeSet<u64>>,
@@ -37,38 +37,33 @@ pub(super) struct Tagging {
     reads: Reads,
 }
 
-/// The bytes a second that it would take to read everything for every key.
-fn reading_rate(cx: &Context) -> f64 {
-    cx.manifest.layout().size() as f64 / cx.interval.as_secs_f64()
-}
-
 impl Tagging {
     pub(super) fn new(cx: &Context) -> Self {
-        let generations = if cx.role == crate::Role::Origin { cx.generations() } else { 0 };
-
-        Self {
+        let mut tagging = Self {
             made: BTreeMap::new(),
             filed: Filed::default(),
             missed: BTreeMap::new(),
             running: BTreeMap::new(),
-            in_demand: vec![false; generations as usize],
+            in_demand: Vec::new(),
             swept: 0,
-            reads: Reads::new(generations, reading_rate(cx)),
-        }
+            reads: Reads::new(0, 0.0),
+        };
+        tagging.extend(cx);
+        tagging
     }
 
-    /// Makes room for the objects that the catalogue has gained.
+    /// Makes room for the objects that the catalogue has gained, and plans for those that are held now.
     pub(super) fn extend(&mut self, cx: &Context) {
         if cx.role == crate::Role::Origin {
-            let generations = cx.generations() as usize;
-            self.in_demand.resize(generations, false);
-            self.made.values_mut().for_each(|it| it.resize(generations, None));
-            self.reads.extend(cx.generations(), reading_rate(cx));
+            let lens = super::held(cx).map(|it| cx.manifest.layout().file_len(it) as u64);
+            let (held, size) = lens.fold((0, 0), |(count, sum), len| (count + 1, sum + len));
+            self.in_demand.resize(cx.generations() as usize, false);
+            self.reads.extend(cx.generations(), held, size as f64 / cx.interval.as_secs_f64());
         }
     }
 
     pub(super) fn get(&self, key: u64, generation: u32) -> Option<&Page> {
-        self.made.get(&key)?[generation as usize].as_deref()
+        self.made.get(&key)?.get(&generation).map(Box::as_ref)
     }
 
     pub(super) fn note_demand(&mut self, generations: &[u32]) {
@@ -157,9 +152,7 @@ impl Tagging {
 
     fn keep(&mut self, pages: impl IntoIterator<Item = Keyed>) {
         for (key, page) in pages {
-            let of_key = self.made.entry(key).or_insert_with(|| vec![None; self.in_demand.len()]);
-            let generation = page.id().generation as usize;
-            of_key[generation] = Some(Box::new(page));
+            self.made.entry(key).or_default().insert(page.id().generation, Box::new(page));
         }
     }
 

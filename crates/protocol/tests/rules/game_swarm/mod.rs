@@ -2,6 +2,7 @@
 
 mod allowances;
 mod dates;
+mod dropped_releases;
 mod expulsions;
 mod lies;
 mod promotions;
