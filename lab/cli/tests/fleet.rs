@@ -5,6 +5,8 @@ use std::path::Path;
 use std::process::{Child, Command, Output};
 use std::time::{Duration, Instant, SystemTime};
 
+use patchswarm_scenario::Plan;
+use patchswarm_scenario::timeline::Bytes32;
 use serde_json::Value;
 
 /// Machine 0 gets the origin and `home-1`, and machine 1 gets `home-0` and `home-2`.
@@ -19,6 +21,24 @@ const LAUNCH: &str = "
         { name = 'origin', role = 'origin', count = 1, up_mbit = 50, down_mbit = 50 },
         { name = 'home', role = 'player', count = 3, up_mbit = 8, down_mbit = 8 },
     ]
+";
+
+/// Machine 0 gets both origins and the CDN. Machine 1 gets a seeder, `home-0` and `home-2`.
+const STUDIO: &str = "
+    name = 'studio'
+    seed = 1
+    patch_mib = 1
+    key_interval_s = 5
+    max_skew_s = 0.5
+    deadline_s = 120
+    service = true
+    group = [
+        { name = 'origin', role = 'origin', count = 2, up_mbit = 50, down_mbit = 50 },
+        { name = 'cdn', role = 'mirror', count = 1, up_mbit = 100, down_mbit = 100 },
+        { name = 'seeder', role = 'seeder', count = 2, up_mbit = 50, down_mbit = 50 },
+        { name = 'home', role = 'player', count = 3, up_mbit = 8, down_mbit = 8, arrive_s = [3, 4] },
+    ]
+    hotfix = [{ at_s = 6, percent = 10 }]
 ";
 
 /// A share, which is killed if the test fails.
@@ -52,6 +72,11 @@ fn prepare(here: &Path, scenario: &str, first_port: u16) {
     fs::write(here.join("scenario.toml"), scenario).unwrap();
 }
 
+/// A share refuses a start that has passed while it was setting up.
+fn start_option() -> String {
+    format!("--start={}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 20)
+}
+
 fn await_lines(here: &Path, machine: usize, text: &str, count: usize) {
     let (journal, start) = (here.join(format!("kept-{machine}/journal.jsonl")), Instant::now());
     while fs::read_to_string(&journal).unwrap_or_default().matches(text).count() < count {
@@ -64,8 +89,7 @@ fn await_lines(here: &Path, machine: usize, text: &str, count: usize) {
 fn launch_with_an_outage(here: &Path, first_port: u16, meanwhile: impl FnOnce()) -> Value {
     const SAVED: &str = r#""moment":"saved""#;
     prepare(here, LAUNCH, first_port);
-    // A share refuses a start that has passed while it was setting up.
-    let start = format!("--start={}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 20);
+    let start = start_option();
     let spawn = |machine, begin| Machine(share(here, machine, begin).spawn().unwrap());
     let (first, second) = (spawn(0, &start), spawn(1, &start));
     await_lines(here, 0, SAVED, 1);
@@ -78,7 +102,11 @@ fn launch_with_an_outage(here: &Path, first_port: u16, meanwhile: impl FnOnce())
     meanwhile();
     let second = spawn(1, "--resume");
     await_lines(here, 1, SAVED, 4);
-    for mut machine in [first, second] {
+    stop_and_merge(here, [first, second])
+}
+
+fn stop_and_merge(here: &Path, machines: [Machine; 2]) -> Value {
+    for mut machine in machines {
         assert!(Command::new("kill").arg(machine.0.id().to_string()).status().unwrap().success());
         machine.0.wait().unwrap();
     }
@@ -110,6 +138,33 @@ fn a_save_that_an_outage_took_is_found_though_the_peer_fetches_it_again() {
     let lose = || fs::remove_file(here.path().join("disks-1/peers/home-2/output")).unwrap();
     let violation = &launch_with_an_outage(here.path(), 7500, lose)["violations"][0];
     assert_eq!((&violation["promise"], &violation["peer"]), (&"1c".into(), &"home-2".into()));
+}
+
+#[test]
+fn seeders_enrol_and_players_log_in_and_get_a_hotfix_from_another_machine() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (here, start) = (temporary.path(), start_option());
+    prepare(here, STUDIO, 7700);
+    let machines = [0, 1].map(|machine| Machine(share(here, machine, &start).spawn().unwrap()));
+    let hotfix = Bytes32(Plan::draw(&STUDIO.parse().unwrap()).hash_of_install(1));
+    let saved = format!(r#""moment":"saved","hash":{}"#, serde_json::json!(hotfix));
+    await_lines(here, 0, &saved, 1);
+    await_lines(here, 1, &saved, 2);
+    await_lines(here, 0, r#""receipt":1"#, 2);
+    let report = stop_and_merge(here, machines);
+
+    assert_eq!(report["violations"], Value::Array(Vec::new()));
+    assert_eq!(report["channel"]["turns"].as_array().unwrap().len(), 1);
+    assert_eq!(report["time_spent"]["phases"][1]["name"], "ticket");
+    assert!(report["mirror_bytes"].as_u64() > Some(0));
+    assert!(report["processor"]["seeders_s"].as_f64() > Some(0.0));
+    for peer in ["home-0", "seeder-0"] {
+        assert!(
+            !here.join(format!("kept-1/peers/{peer}/ticket")).exists(),
+            "the lab let {peer} in"
+        );
+    }
+    assert!(here.join("disks-1/peers/seeder-0/service/enrolment").exists());
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A plan's web mirrors: real nginx, one process for each.
+//! A plan's web mirrors: real nginx, with one process for each two thousand peers.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -11,8 +11,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use patchswarm_scenario::{AttackKind, Patch, Peer, Plan, RunFolder, Timeline};
+use patchswarm_scenario::{AttackKind, Patch, Peer, PeerIndex, Plan, RunFolder, Timeline};
 
+use crate::disk::unless_missing;
 use crate::net::Network;
 use crate::studio::Studio;
 use crate::sys;
@@ -23,14 +24,14 @@ const START_MAX: Duration = Duration::from_secs(30);
 /// Bytes a second from a mirror that withholds.
 const TRICKLE: u32 = 200;
 
-/// How many connections a mirror has room for.
-const CONNECTIONS_MIN: usize = 16_384;
-const CONNECTIONS_OF_A_PEER: usize = 4;
+/// What one process of a mirror takes, to stay within its descriptors, and about twice what an `update` keeps open.
+const CONNECTIONS_MAX: usize = 16_384;
+const CONNECTIONS_OF_A_PEER: usize = 8;
 
 /// Running mirrors, which end when this is dropped.
 pub struct Mirrors {
     children: Vec<Child>,
-    /// Each has a line for each answer, with its length.
+    /// Each has a line for each answer, with its length first.
     logs: Vec<PathBuf>,
 }
 
@@ -56,30 +57,37 @@ impl Mirrors {
             };
             furnish(&home, mirror, plan, folder, listen)?;
 
-            let mut command = Command::new("nginx");
-            // Users other than root often lack this folder in their PATH.
-            command.env("PATH", std::env::var("PATH").unwrap_or_default() + ":/usr/sbin");
-            command.args(["-e", "error.log", "-c", "nginx.conf", "-p"]).arg(&home);
-            command.stdin(Stdio::null()).process_group(0);
-            network.place(host, &mut command);
-            sys::start_tethered(&mut command, rustix::process::getpriority_process(None)?);
             mirrors.logs.push(home.join("access.log"));
-            mirrors.children.push(command.spawn().context("a mirror needs nginx; install it")?);
-            // It writes this file once it listens.
-            let began = Instant::now();
-            while !home.join("nginx.pid").exists() {
-                let log = home.join("error.log");
-                ensure!(began.elapsed() < START_MAX, "nginx did not start; see {}", log.display());
-                thread::sleep(Duration::from_millis(10));
+            for _ in 0..(plan.peers.len() * CONNECTIONS_OF_A_PEER).div_ceil(CONNECTIONS_MAX) {
+                mirrors.start_process(&home, host, network)?;
             }
         }
         Ok(mirrors)
     }
 
+    fn start_process(&mut self, home: &Path, host: PeerIndex, network: &dyn Network) -> Result<()> {
+        let mut command = Command::new("nginx");
+        // Users other than root often lack this folder in their PATH.
+        command.env("PATH", std::env::var("PATH").unwrap_or_default() + ":/usr/sbin");
+        command.args(["-e", "error.log", "-c", "nginx.conf", "-p"]).arg(home);
+        command.stdin(Stdio::null()).process_group(0);
+        network.place(host, &mut command);
+        sys::start_tethered(&mut command, rustix::process::getpriority_process(None)?);
+        self.children.push(command.spawn().context("a mirror needs nginx; install it")?);
+        // It writes this file once it listens.
+        let (began, pid, log) = (Instant::now(), home.join("nginx.pid"), home.join("error.log"));
+        while unless_missing(fs::remove_file(&pid))?.is_none() {
+            ensure!(began.elapsed() < START_MAX, "nginx did not start; see {}", log.display());
+            thread::sleep(Duration::from_millis(10));
+        }
+        Ok(())
+    }
+
     /// The bytes of all answers that have ended, whole or not.
     pub fn sent_bytes(&self) -> io::Result<u64> {
-        let sum =
-            |log: String| log.lines().filter_map(|line| line.parse::<u64>().ok()).sum::<u64>();
+        let sum = |log: String| {
+            log.lines().filter_map(|line| line.split(' ').next()?.parse::<u64>().ok()).sum::<u64>()
+        };
         self.logs.iter().map(|log| fs::read_to_string(log).map(sum)).sum()
     }
 
@@ -121,14 +129,13 @@ fn furnish(
     let limit = if attack == Some(AttackKind::Withhold) { TRICKLE } else { 0 };
     let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
     let temporary = temporary.map(|kind| format!("{kind}_temp_path temporary;")).concat();
-    let connections = CONNECTIONS_MIN.max(plan.peers.len() * CONNECTIONS_OF_A_PEER);
     // Without a master process, it does not change its user, and ends with the one signal.
     let config = format!(
         "daemon off; master_process off; pid nginx.pid; user root;
-         events {{ worker_connections {connections}; }}
+         events {{ worker_connections {CONNECTIONS_MAX}; }}
          http {{
-             {temporary} log_format sent '$bytes_sent'; access_log access.log sent; sendfile on;
-             server {{ listen {listen} backlog=4096; root {root:?}; limit_rate {limit}; }}
+             {temporary} log_format sent '$bytes_sent $status $uri'; access_log access.log sent; sendfile on; log_not_found off;
+             server {{ listen {listen} backlog=4096 reuseport; root {root:?}; limit_rate {limit}; }}
          }}\n"
     );
     fs::write(home.join("nginx.conf"), config)
