@@ -228,6 +228,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [The test network](test-network.md)
 - [Real lines: small packets, reordering and policers](real-lines.md)
 - [A slower clock for real processes](a-slower-clock.md)
+- [A studio's path in the lab](a-studios-path-in-the-lab.md)
 - [CI in a quarter of an hour](ci-in-a-quarter-of-an-hour.md)
 - [The simulator runs hosts side by side](simulator-hosts-in-parallel.md)
 - [A small launch that fails as the stampede did](a-twin-of-the-stampede.md)

@@ -69,10 +69,8 @@ pub struct Injector {
     pub first_failed_check_s: Option<f64>,
     /// At which peer.
     pub first_failed_check_by: Option<String>,
-    /// When the first honest peer shut it out.
-    pub first_shut_out_s: Option<f64>,
-    /// Which peer that was.
-    pub first_shut_out_by: Option<String>,
+    /// When the first few honest peers shut it out, and which. That shows the way that its proof took.
+    pub first_shut_outs: Vec<(f64, String)>,
     /// When the first honest peer expelled it.
     pub first_proof_s: Option<f64>,
     /// When an origin first signed its word against it.

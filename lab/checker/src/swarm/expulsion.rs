@@ -22,6 +22,9 @@ use crate::spans::{DAWN, NEVER, Span, Spans, Time, seconds};
 use crate::summary::{Deed, Expulsion, Injection, Name, PeerSummary};
 use crate::violation::Breaches;
 
+/// Enough to reach an origin, as a rule.
+const SHUT_OUTS_SHOWN: usize = 12;
+
 /// Judges every key from which an honest peer received a bad block. The slowest come first.
 pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> (Vec<Injector>, Excuses) {
     let judge = Judge::new(swarm, &swarm.findable, Rot::SpoilsAll);
@@ -237,8 +240,13 @@ impl<'a> Judge<'a> {
         let swarm = self.swarm;
         let who = |deed: Option<Deed>| deed.map(|(_, peer)| swarm.plan.peers[peer].name.clone());
         let failed = case.failed_checks.iter().copied().min();
-        let shut_out =
-            case.expulsions.iter().filter_map(|&(peer, it)| Some((it.first?, peer))).min();
+        let mut shut_outs =
+            Vec::from_iter(case.expulsions.iter().map(|&(peer, it)| (it.first(), peer)));
+        shut_outs.sort_unstable();
+        let shut_outs = shut_outs
+            .into_iter()
+            .take(SHUT_OUTS_SHOWN)
+            .map(|(time, peer)| (seconds(time), swarm.plan.peers[peer].name.clone()));
         let mut injector = Injector {
             injector: swarm.label(name),
             attack: swarm.attack_of(name).map(|attack| attack.kind),
@@ -246,8 +254,7 @@ impl<'a> Judge<'a> {
             injected_into: who(case.bad_blocks.iter().copied().min()),
             first_failed_check_s: failed.map(|it| seconds(it.0)),
             first_failed_check_by: who(failed),
-            first_shut_out_s: shut_out.map(|it| seconds(it.0)),
-            first_shut_out_by: who(shut_out),
+            first_shut_outs: shut_outs.collect(),
             first_listed_s: case.expulsions.iter().filter_map(|it| it.1.vouched).min().map(seconds),
             first_proof_s: case.proofs().min().map(seconds),
             last_peer_s: case.expulsions.iter().map(|(_, it)| it.first()).max().map(seconds),

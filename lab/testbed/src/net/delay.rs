@@ -34,6 +34,10 @@ const HELD_PACKETS_MAX: usize = 100_000;
 /// How soon an idle lane notices that it should stop.
 pub(super) const IDLE_WAIT: Duration = Duration::from_millis(100);
 
+/// A wake-up costs more than a packet, and a slower clock spreads the same packets over more real time. So there a lane
+/// rests this long once it has caught up. See journal/a-studios-path-in-the-lab.md.
+pub(super) const GATHER: Duration = Duration::from_millis(1);
+
 /// A wire is not meant to wait behind the peers for a core.
 const NICENESS: i32 = -10;
 
@@ -71,6 +75,13 @@ impl Drop for Wires {
     }
 }
 
+/// On a slower clock, lets packets pile up for this long.
+pub(super) fn gather(time: Duration) {
+    if patchswarm_slower::factor() > 1 {
+        std::thread::sleep(time);
+    }
+}
+
 /// Makes `device` in the calling thread's namespace, with one link's delay and loss for up to
 /// `mbit` of traffic. The kernel keeps each flow in one lane, and so in order.
 pub(super) fn start(device: &str, link: &Link, mbit: f64, seed: u64) -> Result<Wires> {
@@ -101,8 +112,9 @@ struct Lane {
 
 impl Lane {
     fn step(&mut self) {
-        self.take_in();
-        self.let_out();
+        if self.take_in().max(self.let_out()) < BATCH {
+            gather(GATHER);
+        }
         let until_due = |(due, _): &(Instant, _)| due.saturating_duration_since(Instant::now());
         let wait = self.held.front().map_or(IDLE_WAIT, until_due).min(IDLE_WAIT);
         let timeout = Timespec::try_from(patchswarm_slower::real(wait)).unwrap_or_default();
@@ -110,22 +122,24 @@ impl Lane {
         let _ = poll(&mut [PollFd::new(&self.tun, PollFlags::IN)], Some(&timeout));
     }
 
-    fn take_in(&mut self) {
+    fn take_in(&mut self) -> usize {
         let mut packet = [0; MTU];
-        for _ in 0..BATCH {
-            let Ok(len) = self.tun.read(&mut packet) else { return };
+        for count in 0..BATCH {
+            let Ok(len) = self.tun.read(&mut packet) else { return count };
             if self.held.len() < HELD_PACKETS_MAX && !self.rng.random_bool(self.loss) {
                 self.held.push_back((Instant::now() + self.delay, packet[..len].into()));
             }
         }
+        BATCH
     }
 
-    fn let_out(&mut self) {
+    fn let_out(&mut self) -> usize {
         let now = Instant::now();
         let due = self.held.iter().take(BATCH).take_while(|(due, _)| *due <= now).count();
         for (_, packet) in self.held.drain(..due) {
             // A packet that the kernel will not take is lost, as on any wire.
             let _ = self.tun.write(&packet);
         }
+        due
     }
 }

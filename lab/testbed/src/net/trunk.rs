@@ -8,13 +8,15 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io::{Read, Write};
 use std::net::{IpAddr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt;
 
-use super::delay::{BATCH, IDLE_WAIT, MTU, Wires};
+use super::delay::{GATHER, IDLE_WAIT, MTU, Wires, gather};
 use super::namespace::Namespace;
 use crate::sys;
 
@@ -23,12 +25,18 @@ use crate::sys;
 pub(super) const OUT: &str = "trunk-out";
 pub(super) const IN: &str = "trunk-in";
 
-/// Threads, each with a port of its own after the machine's first. Each carries about 1 Gbit/s.
+/// Pairs of threads, each with a port of its own after the machine's first. Each carries about 1 Gbit/s.
 const LANES: u16 = 4;
 
 /// A datagram holds as many waiting packets as the real path takes in one piece, and at least one.
 const DATAGRAM_MAX: usize = 60_000;
 const IP_AND_UDP_HEADERS: usize = 28;
+
+/// A sender reads so many packets at most before it sends them.
+const BUNDLED_MAX: usize = 1024;
+
+/// A sender's rest on a slower clock. Each datagram costs a virtual machine's network far more than a packet costs us.
+const GATHER_BUNDLES: Duration = Duration::from_millis(2);
 
 /// Half a second of a lane's traffic, for a thread that has to wait for a core.
 const SOCKET_BUFFER: usize = 32 << 20;
@@ -55,19 +63,22 @@ pub(super) fn start(core: &Namespace, routes: Routes) -> Result<Wires> {
             .or_else(|_| sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER))?;
         sockopt::set_socket_send_buffer_size_force(&socket, SOCKET_BUFFER)
             .or_else(|_| sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER))?;
-        let (outgoing, incoming) =
-            core.inside(|| Ok((sys::open_tun_queue(OUT)?, sys::open_tun_queue(IN)?)))?;
-        let mut lane = Lane {
-            number,
-            socket,
-            outgoing,
-            incoming,
-            routes: routes.clone(),
-            room: room.unwrap_or_default(),
-            bundles: vec![Vec::new(); routes.machines.len()],
-            received: vec![0; DATAGRAM_MAX],
-        };
-        wires.spawn(move || lane.step());
+        // The fewer the senders, the more packets share a datagram.
+        if u32::from(number) * patchswarm_slower::factor() < u32::from(LANES) {
+            let mut sender = Sender {
+                lane: ((routes.own + usize::from(number)) % usize::from(LANES)) as u16,
+                socket: socket.try_clone()?,
+                outgoing: core.inside(|| sys::open_tun_queue(OUT))?,
+                routes: routes.clone(),
+                room: room.unwrap_or_default(),
+                bundles: vec![Vec::new(); routes.machines.len()],
+            };
+            wires.spawn(move || sender.step());
+        }
+        let incoming = core.inside(|| sys::open_tun_queue(IN))?;
+        let mut receiver =
+            Receiver { socket, incoming, routes: routes.clone(), received: vec![0; DATAGRAM_MAX] };
+        wires.spawn(move || receiver.step());
     }
     Ok(wires)
 }
@@ -86,33 +97,32 @@ fn datagram_room(machine: SocketAddrV4) -> usize {
     mtu().map_or(MTU, |mtu| mtu as usize).min(DATAGRAM_MAX) - IP_AND_UDP_HEADERS
 }
 
-struct Lane {
-    number: u16,
+/// Takes packets out of the core.
+struct Sender {
+    /// The lane at which other machines hear it.
+    lane: u16,
     socket: UdpSocket,
     outgoing: File,
-    incoming: File,
     routes: Arc<Routes>,
     room: usize,
     /// For each machine, the packets of its next datagram. Each follows its length, in two bytes.
     bundles: Vec<Vec<u8>>,
-    received: Vec<u8>,
 }
 
-impl Lane {
+impl Sender {
     fn step(&mut self) {
-        self.send();
-        self.receive();
-        let mut waits =
-            [PollFd::new(&self.outgoing, PollFlags::IN), PollFd::new(&self.socket, PollFlags::IN)];
-        // An interrupted wait only means going round early.
-        let _ = poll(&mut waits, IDLE_WAIT.try_into().ok().as_ref());
+        if self.send() < BUNDLED_MAX {
+            rest(GATHER_BUNDLES, &self.outgoing);
+        }
     }
 
-    /// No packet waits for another to come, so sharing a datagram adds no delay.
-    fn send(&mut self) {
-        let mut buffer = [0; MTU];
-        for _ in 0..BATCH {
-            let Ok(len) = self.outgoing.read(&mut buffer) else { break };
+    /// Sends the packets that are waiting, and counts them.
+    fn send(&mut self) -> usize {
+        let (mut buffer, mut packets) = ([0; MTU], 0);
+        while packets < BUNDLED_MAX
+            && let Ok(len) = self.outgoing.read(&mut buffer)
+        {
+            packets += 1;
             let packet = &buffer[..len];
             // Packets to nowhere, such as a neighbour's private address, vanish without a reply.
             let Some(&machine) = destination(packet).and_then(|to| self.routes.homes.get(&to))
@@ -126,34 +136,49 @@ impl Lane {
             self.bundles[machine].extend(packet);
         }
         (0..self.bundles.len()).for_each(|machine| self.flush(machine));
+        packets
     }
 
     fn flush(&mut self, machine: usize) {
         let bundle = &mut self.bundles[machine];
         if !bundle.is_empty() {
-            let to = lane_address(self.routes.machines[machine], self.number);
+            let to = lane_address(self.routes.machines[machine], self.lane);
             // A datagram that the kernel will not take is lost, as on any wire.
             let _ = self.socket.send_to(bundle, to);
             bundle.clear();
         }
     }
+}
 
-    fn receive(&mut self) {
-        let mut packets = 0;
-        while packets < BATCH
-            && let Ok((len, SocketAddr::V4(from))) = self.socket.recv_from(&mut self.received)
+/// Puts packets into the core.
+struct Receiver {
+    socket: UdpSocket,
+    incoming: File,
+    routes: Arc<Routes>,
+    received: Vec<u8>,
+}
+
+impl Receiver {
+    fn step(&mut self) {
+        let Ok((len, SocketAddr::V4(from))) = self.socket.recv_from(&mut self.received) else {
+            return rest(GATHER, &self.socket);
+        };
+        let is_ours = self.routes.machines.iter().any(|machine| machine.ip() == from.ip());
+        let mut rest = &self.received[..if is_ours { len } else { 0 }];
+        while let Some((len, after)) = rest.split_first_chunk()
+            && let Some((packet, after)) = after.split_at_checked(u16::from_be_bytes(*len).into())
         {
-            let is_ours = self.routes.machines.iter().any(|machine| machine.ip() == from.ip());
-            let mut rest = &self.received[..if is_ours { len } else { 0 }];
-            while let Some((len, after)) = rest.split_first_chunk()
-                && let Some((packet, after)) =
-                    after.split_at_checked(u16::from_be_bytes(*len).into())
-            {
-                let _ = self.incoming.write(packet);
-                (rest, packets) = (after, packets + 1);
-            }
+            let _ = self.incoming.write(packet);
+            rest = after;
         }
     }
+}
+
+/// Waits until `source` has something, and on a slower clock for at least that long.
+fn rest(least: Duration, source: impl AsFd) {
+    gather(least);
+    // An interrupted wait only means going round early.
+    let _ = poll(&mut [PollFd::new(&source, PollFlags::IN)], IDLE_WAIT.try_into().ok().as_ref());
 }
 
 fn destination(packet: &[u8]) -> Option<IpAddr> {
