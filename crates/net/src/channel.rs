@@ -63,6 +63,8 @@ pub struct Channel {
     marks: Marks,
     /// What the next packet must have in it.
     owes_credit: bool,
+    /// The next acknowledgement is of blocks, among others.
+    acknowledges_blocks: bool,
     owes_ping: bool,
     owes_response: Option<u64>,
 }
@@ -141,6 +143,7 @@ impl Channel {
             answers: Answers::new(now),
             marks: Marks::Wanted(false),
             owes_credit: false,
+            acknowledges_blocks: false,
             owes_ping: false,
             owes_response: None,
         }
@@ -264,6 +267,10 @@ impl Channel {
         self.arrivals.ack_due().is_some_and(|due| due <= now)
     }
 
+    pub(crate) fn is_ack_of_blocks_due(&self, now: Instant) -> bool {
+        self.acknowledges_blocks && self.is_ack_due(now)
+    }
+
     /// Puts off an acknowledgement of nothing but blocks, and their credit, unless it has been put off before.
     pub(crate) fn hold_ack(&mut self, until: Instant) {
         self.arrivals.hold(until);
@@ -341,6 +348,7 @@ impl Channel {
         }
         self.owes_response = challenge.or(self.owes_response);
         self.heard_at = now;
+        self.acknowledges_blocks |= has_bulk;
         self.flight.traffic.received_bytes += (len + PACKET_HEADERS) as u64;
         let is_newest = number >= self.arrivals.end();
         self.arrivals.add(number, ack_delay, now);

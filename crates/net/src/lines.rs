@@ -109,6 +109,7 @@ impl Lines {
         let shards_max = if config.fills_wide_links { SHARDS_MAX } else { 1 };
         let periods = |shard| {
             let mut periods = Periods::new(now);
+            periods.rhythm.set_wide_uplink(config.fills_wide_links);
             // All stamps, proofs and calls pass an origin. Further shards must ask the budget for no overtime.
             if config.is_origin() || shard > 0 {
                 periods.rhythm.hurry_for_good();

@@ -9,6 +9,8 @@ mod moving;
 mod pump;
 mod racing;
 mod tcp;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -81,6 +83,8 @@ pub(crate) struct Pacer {
     moved: (usize, usize),
     /// When the latest packet arrived. The downlink is measured by that clock.
     arrived_at: Instant,
+    /// When blocks were last asked for, or long packets last came.
+    downloaded_at: Instant,
     /// For Evidence and Bulk: frames that came faster than the configured limit, each until its time.
     late: VecDeque<(Instant, u64, Lane, Bytes)>,
     /// Packets that were written between pumps.
@@ -176,6 +180,7 @@ impl Pacer {
             delivered: 0,
             moved: (0, 0),
             arrived_at: now,
+            downloaded_at: now,
             late: VecDeque::new(),
             written: Vec::new(),
             farewells: Farewells::default(),

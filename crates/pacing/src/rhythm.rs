@@ -8,6 +8,9 @@
 pub const PERIOD_MAX: f64 = 0.025;
 /// The longest period in playing mode, in a hurry, and while packets come with no arrival times. The pacer always saves up this much.
 pub const PERIOD_SHORT: f64 = 0.010;
+/// The longest period of a server with a wide uplink, while it moves so many bytes a second. Nothing
+/// on the way spreads its bursts, so they stand in the queues of its players' homes.
+const PERIOD_SERVING: (f64, f64) = (0.005, 500e3);
 /// The shortest period.
 const PERIOD_MIN: f64 = 0.001;
 /// A period ends once so many bytes have come or may go. A wake-up, with its cold caches, then costs little beside the work.
@@ -31,6 +34,7 @@ pub struct Rhythm {
     bytes_max: f64,
     key_interval: f64,
     is_playing: bool,
+    has_wide_uplink: bool,
     undated_until: f64,
     hurried_until: f64,
     woke_at: f64,
@@ -44,6 +48,7 @@ impl Default for Rhythm {
             bytes_max: WORTH_WAKING,
             key_interval: f64::INFINITY,
             is_playing: false,
+            has_wide_uplink: false,
             undated_until: 0.0,
             hurried_until: 0.0,
             woke_at: 0.0,
@@ -66,6 +71,11 @@ impl Rhythm {
     /// Whether a game's packets share the line, which long bursts would hold up.
     pub fn set_playing(&mut self, is_playing: bool) {
         self.is_playing = is_playing;
+    }
+
+    /// Whether the uplink is far faster than the neighbours' downlinks.
+    pub fn set_wide_uplink(&mut self, is_wide: bool) {
+        self.has_wide_uplink = is_wide;
     }
 
     /// A packet has come, and nobody knows when. A long period would hide the queues that it has met.
@@ -92,6 +102,9 @@ impl Rhythm {
         let usual = PERIOD_MAX.min(self.key_interval / PERIODS_PER_KEY.0);
         let longest = match () {
             () if now < AWAKE_AT_FIRST => PERIOD_MIN,
+            () if self.has_wide_uplink && self.rate > PERIOD_SERVING.1 => {
+                PERIOD_SERVING.0.min(self.key_interval / PERIODS_PER_KEY.1)
+            }
             () if now < self.hurried_until => {
                 PERIOD_SHORT.min(self.key_interval / PERIODS_PER_KEY.1)
             }
@@ -145,6 +158,14 @@ mod tests {
         assert_eq!([0.5, 1.5].map(|at| period_after(|it| it.on_undated(at))), [25.0, 10.0]);
         assert_eq!([2.5, 2.9].map(|at| period_after(|it| it.hurry(at))), [25.0, 10.0]);
         assert_eq!(period_after(|it| (it.add_key_interval(1.0), it.hurry(2.9)).0), 5.0);
+    }
+
+    #[test]
+    fn a_wide_uplink_shortens_the_period_only_while_it_is_used() {
+        let mut rhythm = Rhythm::default();
+        rhythm.set_wide_uplink(true);
+        assert_eq!([0.5, 20.0].map(|up| period_at(rhythm.clone(), 0.5, up)), [25.0, 5.0]);
+        assert_eq!(period_after(|it| (it.hurry_for_good(), it.hurry(0.0)).0), 10.0);
     }
 
     #[test]

@@ -140,6 +140,7 @@ impl Channel {
     fn begin_packet(&mut self, batch: &mut Batch, now: Instant) {
         batch.begin_packet(self.next_number);
         if let Some(ack) = self.arrivals.take_ack(now) {
+            self.acknowledges_blocks = false;
             Part::Ack(ack).encode(&mut batch.bytes);
         }
         if let Some(token) = self.owes_response.take() {

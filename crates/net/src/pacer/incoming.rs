@@ -23,6 +23,10 @@ const SHORTER_TRIP: Duration = Duration::from_millis(5);
 /// A sender may excuse this many milliseconds of a note's wait as its own uplink's.
 const OWN_QUEUE_MAX: u8 = 60;
 
+/// The downlink's controller rests once nothing has been asked for and no packet of this length has come for this
+/// long. Caps hold only for blocks, and each of its rounds goes through all the links that have sent a message.
+const REST_AFTER: (u64, Duration) = (1_000, Duration::from_secs(5));
+
 /// When packets came.
 #[derive(Clone, Copy)]
 pub(crate) struct Timing {
@@ -70,6 +74,7 @@ impl Pacer {
     pub(crate) fn expect(&mut self, link: u64, frames: isize) {
         if let Some(Link { room, channel, gives_credit: true, .. }) = self.links.get_mut(&link) {
             room.expect(frames, &mut self.pools);
+            self.downloaded_at = self.arrived_at;
             channel.set_windows(room.windows());
             // The request that follows will carry the new credit, so the pump can wait for it.
         }
@@ -114,6 +119,9 @@ impl Pacer {
         });
         let counts = room.is_in_use() || arrivals.iter().any(|it| matches!(it, Arrival::Frame(..)));
         let bytes = if counts { channel.traffic().received_bytes - before } else { 0 };
+        if bytes >= REST_AFTER.0 * count as u64 {
+            self.downloaded_at = now;
+        }
         // By the bytes, since only genuine packets add to those.
         if is_marked && bytes > 0 {
             self.downlink.marked(link, (bytes as usize).div_ceil(DATAGRAM_MAX + PACKET_HEADERS));
@@ -213,6 +221,7 @@ impl Pacer {
     fn on_note(&mut self, link: u64, note: &Note, limit: Option<(f64, f64)>, timing: Timing) {
         let now = self.arrived_at;
         self.report_round_trip(link, now);
+        let is_resting = now.saturating_duration_since(self.downloaded_at) > REST_AFTER.1;
         let in_tunnel = self.wait_in_tunnel(link, now);
         let (links, seconds) = (self.memory.all_links(), self.budget.seconds(now));
         let Some(Link { channel, feedback, room, opened_at, told, .. }) = self.links.get_mut(&link)
@@ -225,7 +234,7 @@ impl Pacer {
         let known_queue = own.as_secs_f64() + self.downlink.queue();
         if let Some(wait) = feedback.on_note(times, (known_queue, timing.excused), seconds, now) {
             let wait = wait - (own + in_tunnel).as_secs_f64();
-            if room.is_in_use() {
+            if room.is_in_use() && !is_resting {
                 self.race.waited(wait);
                 self.downlink.waited(link, wait, told.round_trip.as_secs_f64());
             } else {
@@ -246,7 +255,7 @@ impl Pacer {
                 self.probe_for_estimator();
             }
         }
-        if self.downlink.is_due(seconds) {
+        if !is_resting && self.downlink.is_due(seconds) {
             self.advance_downlink(seconds, limit);
         }
     }

@@ -71,6 +71,8 @@ impl Pacer {
         // After the chunks, which may have carried what was due.
         let repaid_at = self.budget.lock().limit_overrun().map(|debt| now + debt);
         for link in due {
+            let spent = self.links.get_mut(&link).and_then(|it| it.told.timer.take());
+            spent.map(|at| self.timers.remove(&(at, link)));
             self.change(link, |Link { channel, route, .. }| {
                 repaid_at.inspect(|&it| channel.hold_ack(it));
                 let batch = channel.write_due(now);
@@ -98,7 +100,7 @@ impl Pacer {
             if self
                 .links
                 .get(&link)
-                .is_some_and(|it| it.room.is_in_use() && it.channel.is_ack_due(now))
+                .is_some_and(|it| it.room.is_in_use() && it.channel.is_ack_of_blocks_due(now))
             {
                 self.probe_link(link, false);
             }
@@ -149,7 +151,6 @@ impl Pacer {
 
     fn on_time(&mut self, link: u64, now: Instant, read_until: Instant) {
         let Some(state) = self.links.get_mut(&link) else { return };
-        state.told.timer.take().map(|at| self.timers.remove(&(at, link)));
         if state.closes_at.is_some_and(|at| at <= now) {
             return self.remove(link);
         }
