@@ -15,6 +15,10 @@ const TICK: (Duration, u32) = (Duration::from_millis(50), 20);
 const REVIEW: (Duration, u32) = (Duration::from_millis(200), 10);
 const IDLE_REVIEW: (Duration, u32) = (Duration::from_millis(500), 8);
 
+/// A download's first steps are hurried for this long, and its last ones if it has taken less than the second
+/// figure. A hurry saves each end under 0.1 s, and doubles the loop's wake-ups for seconds.
+const HURRY_WITHIN: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(10));
+
 /// A tick that is later than this shows that the machine has no time to spare.
 const TICK_LATE_MAX: Duration = Duration::from_millis(100);
 /// A wait is over only once its deadline has passed.
@@ -76,7 +80,12 @@ fn gap(cx: &Context, (most, per_interval): (Duration, u32)) -> Duration {
 impl Node {
     /// Whether it is in an exchange of many steps, so that its driver should not let inputs gather for long.
     pub fn is_in_a_hurry(&self) -> bool {
-        self.timers.is_stepping || self.timers.is_under_way
+        let waited = self.cx.now - self.waiting_since;
+        let is_worth_it = || {
+            waited < HURRY_WITHIN.0
+                || waited < HURRY_WITHIN.1 && self.download.is_ending(&self.inventory)
+        };
+        self.timers.is_under_way || self.timers.is_stepping && is_worth_it()
     }
 
     /// Whether its driver should hand in a job's outcome at once, and not with the next period's inputs.
