@@ -67,7 +67,7 @@ fn shards_in_use(server: &Peer, players: &[Player]) -> usize {
 async fn no_frame_is_lost_while_links_are_dealt_out_again() {
     let mut server = server(None).await;
     let mut players = players(&mut server).await;
-    for shards in [2, 5] {
+    for shards in [2, 5, 16] {
         serve(&server, &mut players, (8, 100_000), || server.network.grow_to(shards).unwrap())
             .await;
         serve(&server, &mut players, (2, 100_000), || ()).await;
