@@ -58,7 +58,7 @@ def measure(lab: int, run: Path, count: int) -> dict[str, float]:
     time.sleep(MOVED_AT)
     while len(peers := peers_of(lab)) <= count:
         time.sleep(0.1)
-    players = [it for it in peers if "/peers/slow-" in Path(f"/proc/{it}/cmdline").read_text()]
+    players = peers_of(lab, "slow")
     *others, last = CORES
     move([str(os.getpid()), str(lab), *(it for it in peers if it not in players)], others)
     move(players, [last])

@@ -35,9 +35,9 @@ def own_cgroup() -> Path:
     return Path("/sys/fs/cgroup/cpu" + next(path for _, names, path in lines if "cpu" in names.split(",")))
 
 
-def peers_of(lab: int) -> list[str]:
-    children = [it for task in Path(f"/proc/{lab}/task").iterdir() for it in (task / "children").read_text().split()]
-    return [it for it in children if "/peers/" in Path(f"/proc/{it}/cmdline").read_text()]
+def peers_of(lab: int, group: str = "") -> list[str]:
+    line = ["pgrep", f"--parent={lab}", "--full", f"/peers/{group}"]
+    return subprocess.run(line, stdout=subprocess.PIPE, text=True, check=False).stdout.split()
 
 
 def seconds_used(peers: list[str]) -> float:
