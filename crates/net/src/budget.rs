@@ -13,6 +13,8 @@ use crate::{
 /// The most unused time that is saved up in front of a real link: a short period, and the queue
 /// that we aim for. With less, a thread that wakes late could never refill that queue.
 const LINK_DEPTH: Duration = Duration::from_millis(25);
+/// The most overtime that is saved up besides. A longer burst would overflow a home router's buffer.
+const LINK_OVERTIME_MAX: Duration = Duration::from_millis(40);
 /// A chunk lasts this long: short enough for Control to cut in, long enough for large send batches.
 const CHUNK_TIME: Duration = Duration::from_millis(5);
 /// The same while a configured limit sets the rate. The link is then faster than that, so a chunk
@@ -215,7 +217,7 @@ impl Budget {
         if self.is_at_limit() {
             LIMIT_DEPTH + self.overtime
         } else {
-            (LINK_DEPTH + self.overtime).mul_f64(share)
+            (LINK_DEPTH + self.overtime.min(LINK_OVERTIME_MAX)).mul_f64(share)
         }
     }
 
@@ -346,6 +348,25 @@ mod tests {
             assert!(sent_in_a_second(limit, 0) < 0.7);
             assert!((0.99..1.07).contains(&sent_in_a_second(limit, 40)));
         }
+    }
+
+    #[test]
+    fn a_late_loop_makes_up_for_more_under_a_limit_than_in_front_of_a_real_link() {
+        let saved_ms = |limit| {
+            let start = Instant::now();
+            let (mut uplink, now) = (Budget::new(start), start + Duration::from_secs(1));
+            uplink.set_limit(limit, start);
+            uplink.set_overtime(Duration::from_millis(300));
+            uplink.advance(0, 0, now);
+            let (millisecond, mut saved) = (uplink.rate as usize / 1_000, 0);
+            while uplink.wait(Lane::Bulk, now).is_zero() {
+                uplink.pay(millisecond);
+                saved += 1;
+            }
+            saved
+        };
+        let (unlimited, limited) = (saved_ms(None), saved_ms(Some(8_000_000)));
+        assert!((40..70).contains(&unlimited) && limited >= 300, "{unlimited} and {limited}");
     }
 
     #[test]

@@ -200,9 +200,17 @@ impl Lines {
             return lock(&self.periods[shard]).next(now, received, sent);
         }
         let [internet, local] = Line::ALL.map(|line| self.pacer(line).take_moved());
-        let period = lock(&self.periods[0]).next(now, internet.0 + local.0, internet.1 + local.1);
-        Line::ALL.into_iter().for_each(|line| self.pacer(line).set_period(period));
+        let mut periods = lock(&self.periods[0]);
+        let period = periods.next(now, internet.0 + local.0, internet.1 + local.1);
+        let away = period + Duration::from_secs_f64(periods.rhythm.overrun());
+        drop(periods);
+        Line::ALL.into_iter().for_each(|line| self.pacer(line).set_period(away));
         period
+    }
+
+    /// A shard's loop has napped to the end of its period, and runs again so `late`.
+    pub(crate) fn on_nap(&self, shard: usize, late: Duration) {
+        lock(&self.periods[shard]).rhythm.on_nap(late.as_secs_f64());
     }
 
     /// Takes datagrams that a shard has read together, and gives `other` those that are no channel's packets.

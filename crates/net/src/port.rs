@@ -168,6 +168,8 @@ impl Port {
     fn sleep(&mut self, has_traffic: bool) {
         if has_traffic || has_news(&self.owners, &self.senders) {
             self.nap();
+            let late = Instant::now().checked_duration_since(self.period_ends);
+            late.inspect(|&late| self.lines.on_nap(self.shard, late));
         }
         let Self { sleeper, reader, senders, owners, period_ends, .. } = self;
         let alarms = owners.iter().filter_map(Owner::alarm);

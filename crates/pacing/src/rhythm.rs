@@ -26,6 +26,16 @@ const UNDATED_MEMORY: f64 = 2.0;
 const HURRY_MEMORY: f64 = 0.25;
 /// The share of the recent rate that is remembered from one period to the next.
 const RATE_KEPT: f64 = 0.9;
+/// Naps may end this late on average on a machine with time to spare, since some systems' timers are coarse.
+const LATENESS_USUAL: f64 = 0.010;
+/// A loop that is later than that lacks processor time, and wakes less often. Its period is so many times the excess,
+/// up to the second figure, and a key interval has at least the third. See journal/overload-costs-only-time.md.
+const STRETCH: (f64, f64, f64) = (4.0, 0.2, 10.0);
+/// The pacer saves up so many times the excess besides, up to the second figure.
+const OVERRUN: (f64, f64) = (1.5, 0.2);
+/// How much of a nap's lateness goes into the average. None counts for more than twice the average
+/// and the second figure, so that a pause of the process changes little.
+const AVERAGING: (f64, f64) = (0.25, 0.005);
 
 /// One loop's period. Its times count from the peer's start.
 #[derive(Clone, Debug)]
@@ -40,6 +50,8 @@ pub struct Rhythm {
     woke_at: f64,
     /// Bytes a second in the busier direction, at its recent peak.
     rate: f64,
+    /// The average time from the end of a nap until the loop runs.
+    lateness: f64,
 }
 
 impl Default for Rhythm {
@@ -53,6 +65,7 @@ impl Default for Rhythm {
             hurried_until: 0.0,
             woke_at: 0.0,
             rate: 0.0,
+            lateness: 0.0,
         }
     }
 }
@@ -93,6 +106,30 @@ impl Rhythm {
         self.hurried_until = f64::INFINITY;
     }
 
+    /// A nap has ended so `late`.
+    pub fn on_nap(&mut self, late: f64) {
+        let (weight, step) = AVERAGING;
+        self.lateness += (late.min(2.0 * self.lateness + step) - self.lateness) * weight;
+    }
+
+    /// How long beyond its period the loop can expect to stay away. The pacer should save that up too.
+    pub fn overrun(&self) -> f64 {
+        (OVERRUN.0 * self.starvation()).min(OVERRUN.1)
+    }
+
+    /// The lateness that shows a lack of processor time. A game's ping matters more than that.
+    fn starvation(&self) -> f64 {
+        if self.is_playing { 0.0 } else { (self.lateness - LATENESS_USUAL).max(0.0) }
+    }
+
+    /// The period that the loop's lateness calls for. An origin's peers wait for it, and undated packets would seem queued.
+    fn stretched(&self, now: f64) -> f64 {
+        if self.hurried_until == f64::INFINITY || now < self.undated_until {
+            return 0.0;
+        }
+        (STRETCH.0 * self.starvation()).min(STRETCH.1).min(self.key_interval / STRETCH.2)
+    }
+
     /// The loop has woken. Takes the bytes that have come and gone since it last did, and returns
     /// how long it should be until it wakes again, at the least.
     pub fn next_period(&mut self, now: f64, received: usize, sent: usize) -> f64 {
@@ -111,7 +148,7 @@ impl Rhythm {
             () if self.is_playing || now < self.undated_until => usual.min(PERIOD_SHORT),
             () => usual,
         };
-        (self.bytes_max / self.rate).min(longest).max(PERIOD_MIN)
+        (self.bytes_max / self.rate).min(longest.max(self.stretched(now))).max(PERIOD_MIN)
     }
 }
 
@@ -158,6 +195,30 @@ mod tests {
         assert_eq!([0.5, 1.5].map(|at| period_after(|it| it.on_undated(at))), [25.0, 10.0]);
         assert_eq!([2.5, 2.9].map(|at| period_after(|it| it.hurry(at))), [25.0, 10.0]);
         assert_eq!(period_after(|it| (it.add_key_interval(1.0), it.hurry(2.9)).0), 5.0);
+    }
+
+    /// The period and the overrun in milliseconds, once so many naps have each been so late.
+    fn after_late_naps(change: fn(&mut Rhythm), naps: u32, late: f64) -> (f64, f64) {
+        let mut rhythm = Rhythm::default();
+        change(&mut rhythm);
+        (0..naps).for_each(|_| rhythm.on_nap(late));
+        let overrun = (rhythm.overrun() * 1e3).round();
+        (period_at(rhythm, 1.0, 1.0), overrun)
+    }
+
+    #[test]
+    fn a_loop_that_is_always_late_wakes_less_often_and_saves_up_for_it() {
+        assert_eq!(after_late_naps(|_| (), 100, 0.03), (80.0, 30.0));
+        assert_eq!(after_late_naps(|_| (), 100, 1.0), (200.0, 200.0));
+        assert_eq!(after_late_naps(|it| it.add_key_interval(1.0), 100, 1.0), (100.0, 200.0));
+        assert_eq!(after_late_naps(Rhythm::hurry_for_good, 100, 1.0), (10.0, 200.0));
+    }
+
+    #[test]
+    fn coarse_timers_a_few_pauses_and_a_game_leave_the_period_as_it_is() {
+        assert_eq!(after_late_naps(|_| (), 100, 0.008), (25.0, 0.0));
+        assert_eq!(after_late_naps(|_| (), 3, 5.0), (25.0, 0.0));
+        assert_eq!(after_late_naps(|it| it.set_playing(true), 100, 1.0), (10.0, 0.0));
     }
 
     #[test]

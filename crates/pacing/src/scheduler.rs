@@ -22,6 +22,10 @@ const OWED_TO_EVIDENCE: f64 = 1.0;
 /// whatever else wants it, and a quarter beside evidence alone.
 const OWED_TO_BULK: [f64; 2] = [1.0 / 7.0, 1.0 / 3.0];
 
+/// The most overtime that a capped link makes up for. Its burst stands in the receiver's queue, for the
+/// link's share of this long.
+const OVERTIME_MAX: f64 = 0.15;
+
 /// One of a link's three queues, in falling priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
@@ -123,7 +127,7 @@ impl Scheduler {
     /// The caller stays away for so many seconds beyond [`PERIOD_SHORT`](crate::PERIOD_SHORT), which
     /// capped links may make up for.
     pub fn set_overtime(&mut self, seconds: f64) {
-        self.bulk.overtime = seconds;
+        self.bulk.overtime = seconds.min(OVERTIME_MAX);
     }
 
     /// The most bytes that the link should send in one chunk of Bulk.

@@ -84,8 +84,9 @@ impl Pacer {
         self.count_tcp_among(out);
         self.memory.count_links(self.links.len(), self.scheduler.ready_links());
         self.is_pumping = false;
-        let next =
-            (bytes < PUMP_MAX).then(|| self.next_pump(waits, now)).filter(|&next| next > now);
+        // A timer that waits for the next reading would keep a loop that is often preempted from ever napping.
+        let next = (bytes < PUMP_MAX).then(|| self.next_pump(waits, now));
+        let next = next.filter(|&next| next > read_until.min(now));
         self.pump_at = next.or(Some(now));
         next
     }
