@@ -111,7 +111,7 @@ impl Seals {
 
     /// How long to wait for anything that comes from an origin before asking someone else.
     pub(crate) fn patience(&self, cx: &Context) -> Duration {
-        (self.round_trip * 2).clamp(cx.interval / 6, cx.interval / 2)
+        (self.round_trip * 2).clamp(cx.interval / 6, cx.interval / 2) + cx.workload.grace()
     }
 
     /// Whether we need other parents. This holds even if our clock stood still as they went.
@@ -170,8 +170,14 @@ impl Seals {
         self.batches.iter_mut().for_each(|batch| batch.parents.retain(|parent| *parent != link));
     }
 
-    /// When the next batch goes.
+    /// When the next batch goes. An overloaded peer spaces out those that no child waits for.
     pub(crate) fn due_at(&self, cx: &Context, keyring: &Keyring) -> Option<Time> {
+        let (at, pause) = (self.wanted_at(cx, keyring)?, cx.workload.grace().min(cx.interval));
+        let own = self.sent_at.filter(|_| self.waiting.is_empty());
+        Some(own.map_or(at, |sent_at| at.max(sent_at + pause)))
+    }
+
+    fn wanted_at(&self, cx: &Context, keyring: &Keyring) -> Option<Time> {
         let gap = match cx.role {
             Role::Origin => Duration::from_millis(4),
             Role::Seeder => cx.interval / 50,

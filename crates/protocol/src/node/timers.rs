@@ -100,6 +100,7 @@ impl Node {
         if self.timers.is_late(now) {
             self.cx.starved_at = Some(now);
         }
+        self.cx.workload.ticked(now - self.timers.tick);
         self.timers.ticked = now;
         let is_review = now >= self.timers.review;
         if is_review {

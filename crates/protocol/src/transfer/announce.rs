@@ -103,12 +103,12 @@ impl Announcer {
 
     /// A key releases blocks in a burst, so changes go out together once `checking` is over.
     /// An uplink that is `busy` anyway has no need of more takers, and saves the messages.
-    /// Says whether anything was sent.
+    /// An overloaded peer sends them only `with_status`, in the same packets. Says whether anything was sent.
     pub(crate) fn flush(
         &mut self,
         cx: &mut Context,
         inventory: &mut Inventory,
-        (checking, busy): (bool, bool),
+        (checking, busy, with_status): (bool, bool, bool),
         everyone: impl Iterator<Item = LinkId>,
     ) -> bool {
         let complete = self.may_say_complete(cx, inventory);
@@ -118,7 +118,10 @@ impl Announcer {
             (false, true) => cx.interval * 3 / 4,
             (false, false) => cx.interval / 8,
         };
-        let rested = self.sent_at.is_none_or(|at| cx.now - at >= pause);
+        let rested = match cx.workload.is_overloaded() {
+            true => with_status,
+            false => self.sent_at.is_none_or(|at| cx.now - at >= pause),
+        };
         if !turned && (inventory.changed.is_empty() || !rested) {
             return false;
         }

@@ -26,10 +26,10 @@ const UNSERVED_INTERVALS: u32 = 4;
 
 /// How long a block may wait: before it has been tried against a key, and afterwards.
 fn patience(cx: &Context, key_age: Duration) -> [Duration; 2] {
-    let eighth = cx.interval / 8;
-    match key_age > eighth * KEYLESS_AFTER {
-        true => [eighth * PATIENCE_WITHOUT_KEYS; 2],
-        false => [eighth * PATIENCE, eighth * PATIENCE_ONCE_TRIED],
+    let span = |eighths| cx.interval / 8 * eighths + cx.workload.grace();
+    match key_age > span(KEYLESS_AFTER) {
+        true => [PATIENCE_WITHOUT_KEYS; 2].map(span),
+        false => [PATIENCE, PATIENCE_ONCE_TRIED].map(span),
     }
 }
 

@@ -313,7 +313,9 @@ impl Upload {
         let most = (outlet.loaded() + room).min(link_max).max(assured).min(allowed);
         let before = self.loaded;
         while outlet.is_running_out(assured) {
-            if let Some(order) = outlet.next_batch(most.saturating_sub(outlet.loaded()), link_max) {
+            if let Some(order) =
+                outlet.next_batch(cx, most.saturating_sub(outlet.loaded()), link_max)
+            {
                 self.loaded += order.weights.len() as u32;
                 self.mixes += 1;
                 self.mixing += order.weights.len();

@@ -5,6 +5,7 @@
 //! The transport, not this module, keeps the downlink's queue short.
 
 mod far;
+mod few_senders;
 mod long_paths;
 mod narrows;
 mod outlook;
@@ -48,6 +49,7 @@ pub(crate) struct Download {
     outlook: Outlook,
     household: Household,
     pub(crate) narrows: narrows::Narrows,
+    few_senders: few_senders::FewSenders,
     pub(crate) paid: paid::Paid,
     /// How long a request may take a player, and a source, if it is to be made larger.
     horizons: [Duration; 2],
@@ -75,6 +77,7 @@ impl Download {
             outlook: Outlook::new(),
             household: Household::default(),
             narrows: Default::default(),
+            few_senders: Default::default(),
             paid: Default::default(),
             horizons: Default::default(),
             direct: DirectSupply::new(cx.now),

@@ -91,8 +91,10 @@ impl Outlet {
 
     /// The next part of what is planned, if memory has `room` for so many more blocks, and the
     /// link may hold `link_max` in all.
-    pub(super) fn next_batch(&mut self, room: u32, link_max: u32) -> Option<Order> {
-        let least = if self.taken < BATCH_WANTED { LOADED_MIN } else { BATCH_WANTED };
+    pub(super) fn next_batch(&mut self, cx: &Context, room: u32, link_max: u32) -> Option<Order> {
+        // A further reading would cost an overloaded peer more than a batch that is cancelled.
+        let is_earned = self.taken >= BATCH_WANTED || cx.workload.is_overloaded();
+        let least = if is_earned { BATCH_WANTED } else { LOADED_MIN };
         let usual = least.max(match self.left.count() {
             left if left > link_max * OVERLAP.0 => link_max / OVERLAP.1,
             left => left,
