@@ -87,7 +87,10 @@ impl Node {
             Message::Unsent(generation, blocks) => self.download.unsent(link, generation, blocks),
             Message::Warm(generations) => self.download.hinted(cx, link, generations),
             Message::Wanted(generations) => self.carrier.pleaded(cx, link, generations),
-            Message::Request(request) => self.upload.requested(cx, link, request),
+            Message::Request(request) => {
+                self.timers.rouse(cx.now);
+                self.upload.requested(cx, link, request);
+            }
             Message::Wait => self.download.set_waiting(link, true),
             Message::Turn => self.download.set_waiting(link, false),
             Message::Cancel => self.upload.cancelled(cx, link),
@@ -163,6 +166,8 @@ impl Node {
         // Hundreds of players have their tag pages through one source, and evidence goes up through it.
         if neighbour.role != Role::Player {
             self.cx.outputs.push_back(Output::Favour(link, true));
+        } else {
+            self.timers.rouse(self.cx.now);
         }
         self.download.linked(&self.cx, link, neighbour);
         self.review_reach(link, false);

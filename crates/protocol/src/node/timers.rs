@@ -14,6 +14,8 @@ const TICK: (Duration, u32) = (Duration::from_millis(50), 20);
 /// The same for a player's reviews, and for those of one that neither fetches nor serves.
 const REVIEW: (Duration, u32) = (Duration::from_millis(200), 10);
 const IDLE_REVIEW: (Duration, u32) = (Duration::from_millis(500), 8);
+/// And for those of a seeder at rest: it is whole, no player is linked, and nobody waits for a block.
+const RESTING_REVIEW: (Duration, u32) = (Duration::from_millis(500), 2);
 
 /// A download's first steps are hurried for this long, and its last ones if it has taken less than the second
 /// figure. A hurry saves each end under 0.1 s, and doubles the loop's wake-ups for seconds.
@@ -31,6 +33,8 @@ pub(super) struct Timers {
     review: Time,
     /// A download is at one of its ends, where each step waits for the one before.
     is_stepping: bool,
+    /// See [`RESTING_REVIEW`].
+    pub(super) is_resting: bool,
     /// A deadline has passed, and is still being dealt with.
     is_under_way: bool,
     /// The last tick found a search under way, or a link or a dial has ended since.
@@ -56,6 +60,7 @@ impl Timers {
             tick: now,
             review: now,
             is_stepping: false,
+            is_resting: false,
             is_under_way: false,
             is_searching: false,
             block_overdue: None,
@@ -65,6 +70,13 @@ impl Timers {
             stamped: now,
             first_stamp: None,
             ledger: None,
+        }
+    }
+
+    /// The reviews of a seeder that was at rest are due again from `now`.
+    pub(super) fn rouse(&mut self, now: Time) {
+        if std::mem::take(&mut self.is_resting) {
+            self.review = self.review.min(now);
         }
     }
 
@@ -107,22 +119,36 @@ impl Node {
             let is_new = now - self.waiting_since < self.cx.interval * 2;
             self.timers.is_stepping =
                 self.is_downloading() && (is_new || self.download.is_ending(&self.inventory));
+            let may_take = |link| {
+                self.mesh.neighbour(link).is_some_and(|it| it.role == Role::Player)
+                    || self.upload.is_waiting(link)
+            };
+            self.timers.is_resting = self.cx.role == Role::Seeder
+                && !(is_new || self.is_moving_blocks() || self.mesh.neighbours().any(may_take));
             self.timers.review = now + gap(&self.cx, self.review_gap());
         }
         is_review
     }
 
+    fn is_moving_blocks(&self) -> bool {
+        self.upload.is_busy() || self.is_downloading()
+    }
+
     fn review_gap(&self) -> (Duration, u32) {
-        let is_idle = self.saved && !self.upload.is_busy() && !self.is_downloading();
+        let is_idle = self.saved && !self.is_moving_blocks();
         match self.cx.role {
             Role::Player if is_idle => IDLE_REVIEW,
             Role::Player if !self.timers.is_stepping => REVIEW,
+            _ if self.timers.is_resting => RESTING_REVIEW,
             _ => TICK,
         }
     }
 
     /// Follows every step, since any input may have brought a deadline.
     pub(super) fn schedule_tick(&mut self) {
+        if self.timers.is_resting && self.is_downloading() {
+            self.timers.rouse(self.cx.now);
+        }
         let (deadline, Self { cx, timers, .. }) = (self.deadline(), self);
         timers.is_under_way = deadline.is_some_and(|at| at <= timers.ticked);
         let soonest = (timers.ticked + gap(cx, TICK)).max(cx.now);

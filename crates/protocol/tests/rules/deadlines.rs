@@ -1,4 +1,4 @@
-//! A player wakes for its deadlines, and seldom otherwise.
+//! A peer wakes for its deadlines, and seldom otherwise.
 
 use std::time::Duration;
 
@@ -14,7 +14,11 @@ const NEIGHBOUR: Name = 10;
 
 /// A player that has had stamps and keys for a while, and that nobody offers a block.
 fn waiting_player() -> Rig {
-    let mut rig = Rig::new(&Launch::of_generations(4), Role::Player);
+    with_keys(Role::Player)
+}
+
+fn with_keys(role: Role) -> Rig {
+    let mut rig = Rig::new(&Launch::of_generations(4), role);
     for origin in [ORIGIN, OWN_ORIGIN] {
         rig.connect(origin, true);
         rig.greet(origin);
@@ -46,6 +50,17 @@ fn a_player_that_waits_wakes_seldom_until_a_key_is_overdue() {
     assert!(rig.node.is_in_a_hurry());
     let searching = wake_ups(&mut rig, INTERVAL / 2);
     assert!(searching.windows(2).all(|it| it[1] - it[0] <= INTERVAL / 20), "{searching:?}");
+}
+
+#[test]
+fn a_seeder_wakes_seldom_until_a_player_calls() {
+    let mut rig = with_keys(Role::Seeder);
+    let resting = wake_ups(&mut rig, INTERVAL / 2);
+    assert!(resting.len() <= 4, "{resting:?}");
+    assert!(rig.link(NEIGHBOUR));
+    assert!(rig.node.wake_at() - rig.now.monotonic <= INTERVAL / 20);
+    let serving = wake_ups(&mut rig, INTERVAL / 2);
+    assert!(serving.len() >= 9, "{serving:?}");
 }
 
 #[test]
