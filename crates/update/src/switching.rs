@@ -127,11 +127,14 @@ fn tell_of_a_wait(cause: &dyn std::fmt::Display, pace: &Pace) {
     (pace.tell)(Report::Peer(runtime::Report::Unconfirmed { reason, message }.into()));
 }
 
+/// A launcher shares for days under such a watch.
+const WATCH_EVERY: Duration = Duration::from_millis(100);
+
 /// Keeps telling `watch` how long the `work` has taken. Without a thread for that, the work is done all the same.
 pub(crate) fn watched<T>(work: impl FnOnce() -> T, mut watch: impl FnMut(Duration) + Send) -> T {
     let ((alive, ended), since) = (mpsc::channel::<()>(), Instant::now());
     let keep_watching = move || {
-        while ended.recv_timeout(POLL) == Err(RecvTimeoutError::Timeout) {
+        while ended.recv_timeout(WATCH_EVERY) == Err(RecvTimeoutError::Timeout) {
             watch(since.elapsed());
         }
     };
