@@ -40,6 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--players", type=int, default=0)
     add("--waiting", action="store_true", help="hold the players to 0.2 Mbit/s, and keep the objects from the CDN")
     add("--key-interval", default="1s", help="the usual one is 5s")
+    add("--unlimited", action="store_true", help="give the seeders no limit, so that each node has a thread of its own")
     add("--releases", type=int, default=1, help="each on a channel of its own")
     add("--settle-s", type=float, default=20, help="between the last start and the measurement")
     add("--seconds", type=float, default=20)
@@ -179,9 +180,11 @@ def measure(launch: Launch, args: argparse.Namespace) -> dict[str, Any]:
     # A real origin has a machine of its own, and so need not compete with the others.
     os.nice(10)
 
+    limit = "" if args.unlimited else "--up-mbit 50"
+
     def seeder(number: int) -> Peer:
         place = f"--state seeder-{number} --listen {address(number)} --public-address {address(number)}"
-        return Peer(launch, f"seeder-{number}", f"serve --join http://{SERVICE} --token-file keys/join.token {place} --up-mbit 50")
+        return Peer(launch, f"seeder-{number}", f"serve --join http://{SERVICE} --token-file keys/join.token {place} {limit}")
 
     def player(number: int) -> Peer:
         place = f"--install player-{number} --listen {address(args.seeders + number)}"
