@@ -276,9 +276,8 @@ fn a_way_back_outlasts_a_new_rollout_and_leads_on_from_another_way_back() {
     }
 }
 
-#[test]
-fn a_command_that_has_waited_for_an_origin_undoes_no_later_one() {
-    let game = Game::in_a_folder();
+/// Returns the origin and a promotion of 2.0 that waits for it, until the object that is returned too is put back.
+fn waiting_promotion(game: &Game) -> (Process, Process, (String, Vec<u8>)) {
     game.push("1.0", "live");
     let slow = game.push("2.0", "beta")["patch"].take();
     let manifest = format!("www/releases/{:.16}/release.manifest", slow.as_str().unwrap());
@@ -288,11 +287,30 @@ fn a_command_that_has_waited_for_an_origin_undoes_no_later_one() {
         format!("objects/{}", manifest.object_path(manifest.layout().generations() - 1).unwrap());
     let object = game.read(&name);
     game.overwrite(&name, &vec![0; object.len()]);
-    let _origin = game.origin(&["live"]);
-    let mut waiting = game.start("promote 2.0 --to live --json");
-    while !state(&game, "live").serves(manifest.id()) {
+    let origin = game.origin(&["live"]);
+    let waiting = game.start("promote 2.0 --to live --json");
+    while !state(game, "live").serves(manifest.id()) {
         std::thread::sleep(std::time::Duration::from_millis(20));
     }
+    (origin, waiting, (name, object))
+}
+
+#[test]
+fn a_promotion_waits_for_an_origin_that_restarts() {
+    let game = Game::in_a_folder();
+    let (mut origin, mut waiting, (name, object)) = waiting_promotion(&game);
+    origin.kill().end();
+    // A request goes unanswered after 6 s.
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    game.overwrite(&name, &object);
+    let _origin = game.start_origin(&["live"]);
+    assert_eq!(waiting.expect("promoted")["state"], "live");
+}
+
+#[test]
+fn a_command_that_has_waited_for_an_origin_undoes_no_later_one() {
+    let game = Game::in_a_folder();
+    let (_origin, mut waiting, (name, object)) = waiting_promotion(&game);
     game.push("1.1", "live");
     game.overwrite(&name, &object);
     assert_eq!(waiting.expect("promoted")["state"], "superseded");

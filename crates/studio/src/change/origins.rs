@@ -1,13 +1,18 @@
 //! What a command hears from the origins before a change, and what they answer to it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{Answer, Lack, Offer, OriginCalls, OriginReport, Receipt};
-use patchswarm_trust::{Ledger, Origin, PatchId, Statement};
+use patchswarm_trust::{Ledger, Origin, PatchId, PeerId, Statement};
 
 use super::{Copies, Delivery, Request};
 use crate::Error;
+
+/// For so long after an answer, a silent origin still counts as following its channels. It may be restarting, or
+/// handing its port to its first release.
+const SILENCE_MAX: Duration = Duration::from_secs(20);
 
 /// A command's links to the origins. They are opened when first needed.
 #[derive(Default)]
@@ -19,6 +24,8 @@ pub struct Origins {
     has_an_unsure_one: bool,
     /// Those that have been named as unsure in the log.
     warned: Vec<Origin>,
+    /// The channels in each origin's last answer, and when that came.
+    followed: BTreeMap<PeerId, (Vec<String>, Instant)>,
 }
 
 /// What the origins said before a change.
@@ -44,7 +51,7 @@ pub struct OriginOutcome {
     pub outcome: Outcome,
     /// The releases that the origin has whole, and serves.
     pub served: BTreeSet<PatchId>,
-    /// The file names of the channels that it follows.
+    /// The file names of the channels that it follows, also if it has only just fallen silent.
     pub channels: Vec<String>,
     /// Whether it confirms releases.
     pub is_sure: bool,
@@ -112,6 +119,7 @@ impl Origins {
         for (origin, answer) in answers {
             heard.add(origin, answer);
         }
+        self.recall_channels(&mut heard.reports);
         self.held.clone_from(&heard.held);
         self.has_an_unsure_one = heard.reports.iter().any(|it| it.outcome == Outcome::Unsure);
         Ok(heard)
@@ -152,7 +160,8 @@ impl Origins {
             };
             OriginOutcome { origin, outcome, served, channels, is_sure, has_the_withdrawals }
         };
-        let outcomes = Vec::from_iter(calls.offer(ledger, offer).into_iter().map(outcome));
+        let mut outcomes = Vec::from_iter(calls.offer(ledger, offer).into_iter().map(outcome));
+        self.recall_channels(&mut outcomes);
         for it in outcomes.iter().filter(|it| it.outcome == Outcome::Receipt && !it.is_sure) {
             if !self.warned.contains(&it.origin) {
                 tracing::warn!(
@@ -163,6 +172,18 @@ impl Origins {
             }
         }
         outcomes
+    }
+
+    fn recall_channels(&mut self, outcomes: &mut [OriginOutcome]) {
+        for OriginOutcome { origin, outcome, channels, .. } in outcomes {
+            if outcome.is_an_answer() {
+                self.followed.insert(origin.key, (channels.clone(), Instant::now()));
+            } else if let Some((last, at)) = self.followed.get(&origin.key)
+                && at.elapsed() < SILENCE_MAX
+            {
+                channels.clone_from(last);
+            }
+        }
     }
 }
 
