@@ -86,7 +86,8 @@ fn assert_kept_their_nodes(game: &Game, names: &[&str]) {
 }
 
 /// A player calls a silent origin anew once a key is 100 ms overdue, which a busy machine can bring about. Such a link
-/// takes the place of one that still stands, and comes no later than an interval after that key.
+/// takes the place of one that still stands, and comes no later than an interval after that key. A slow first
+/// handshake is repeated likewise, before any key.
 fn calls_for_a_late_key(game: &Game, name: &str) -> usize {
     let times = |event| {
         let lines = recorded(game, name, event);
@@ -96,7 +97,8 @@ fn calls_for_a_late_key(game: &Game, name: &str) -> usize {
     let is_for_a_late_key = |at: &u64| {
         let dues = keys.iter().map(|it| it + 600);
         let next_keys = keys.iter().copied().skip(1).chain([*at]);
-        dues.zip(next_keys).any(|(due, next)| due <= next && (due..next + 500).contains(at))
+        keys.first() >= Some(at)
+            || dues.zip(next_keys).any(|(due, next)| due <= next && (due..next + 500).contains(at))
     };
     linked.iter().filter(|it| unlinked.contains(it) && is_for_a_late_key(it)).count()
 }
