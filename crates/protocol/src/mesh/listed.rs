@@ -204,13 +204,14 @@ impl Mesh {
         }
         self.choose_region(cx);
         let purpose = if needs.route { Purpose::Rescue } else { needs.purpose() };
-        while self.listed.pace.has(cx.now, DIALS, period(cx))
+        let span = period(cx).max(self.least_gap(cx) * DIALS);
+        while self.listed.pace.has(cx.now, DIALS, span)
             && let Some(((region, seeder), price)) = self
                 .price(cx, purpose)
                 .and_then(|price| Some((self.next_listed(cx, needs, &expelled)?, price)))
                 .or_else(|| self.next_of_sweep(cx, needs, &expelled))
         {
-            self.listed.pace.take(cx.now, DIALS, period(cx));
+            self.listed.pace.take(cx.now, DIALS, span);
             self.dialler.call(cx, (seeder.key, Address::from(seeder.address)), Want::Seeder, price);
             let (_, history) =
                 self.listed.called.entry(seeder.key).or_insert((region, History::default()));

@@ -20,7 +20,7 @@ const CROWD_MAX: usize = 4;
 
 /// One that knows of fewer peers than this, and has an isolated neighbour, waits half as long at most:
 /// it may be the only one of them that can reach an origin, and so few will not swamp it.
-const CROWD_KNOWN: usize = 64;
+pub(super) const CROWD_KNOWN: usize = 64;
 
 /// A newcomer that spares the origins calls them if no stamp has come within a quarter to a half of
 /// an interval, or of this time if that is shorter. Drawn at random, so that a crowd does not call together.
@@ -188,9 +188,12 @@ impl Mesh {
         // Few peers' clocks are in dispute, and they have only an interval to find out.
         let is_needed = self.book.len() < CROWD_KNOWN && self.admitted().any(|(_, it)| it.isolated);
         let crowd_max = if is_needed { CROWD_MAX / 2 } else { CROWD_MAX };
-        let crowd = match needs.time || cx.role == Role::Origin || !urgent {
-            true => 1,
-            false => (self.count() / super::LINKS_MIN).clamp(1, crowd_max) as u32,
+        // A whole fleet loses its origins together, and the first seeder to get through brings all a route.
+        let is_in_a_fleet = cx.role == Role::Seeder && !is_needed && self.is_sated(cx);
+        let crowd = match () {
+            () if needs.time || cx.role == Role::Origin || !urgent => 1,
+            () if is_in_a_fleet => CROWD_MAX as u32 * 2,
+            () => (self.count() / super::LINKS_MIN).clamp(1, crowd_max) as u32,
         };
         let urgency = if urgent { Urgency::Urgent } else { Urgency::Calm };
         // Keys come first, so the only link to an origin costs nothing.

@@ -8,7 +8,9 @@
 
 use std::time::Duration;
 
+use super::dialling::{SEARCH_DIALS_MAX, period};
 use super::near_contacts::NEAR_NAMED;
+use super::origins::CROWD_KNOWN;
 use super::{LINKS_MIN, Mesh};
 use crate::Role;
 use crate::context::Context;
@@ -20,7 +22,12 @@ const PRICE_WHEN_BUSY: u32 = 4;
 /// So many links of our own choosing are not all to attackers. A peer that has them, and so many in all, searches
 /// no further, or a region that is cut off would never stop changing its links.
 pub(super) const CHOSEN_ENOUGH: usize = 12;
-const LINKS_ENOUGH: usize = Role::Player.links_max() * 3 / 4;
+pub(super) const LINKS_ENOUGH: usize = Role::Player.links_max() * 3 / 4;
+
+/// See [`Mesh::least_gap`]. Dials that are the longest gap apart take a third of the slowest uplink.
+const DIALS_PER_DOUBLING: u32 = 64;
+const DOUBLINGS_MAX: u32 = 8;
+const GAP_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -50,17 +57,33 @@ impl Mesh {
         (has_room && purpose != Purpose::Improve).then_some(price)
     }
 
-    /// Whether we have so many links that a search would only take places from others. While we lack
-    /// processor time, our neighbours' silence is our own doing.
+    /// Whether we have so many links that a search would only take places from others. Silent ones count while we
+    /// lack processor time. So they do at a server that hears enough others, since servers are slow together.
     pub(super) fn is_sated(&self, cx: &Context) -> bool {
-        let live = || self.admitted().filter(|(_, it)| it.is_live(cx) || cx.lacks_processor());
-        let chosen = |is_near| live().filter(|(_, it)| it.chosen && it.is_near == is_near).count();
-        self.count() >= LINKS_ENOUGH
-            && chosen(false) + chosen(true).min(NEAR_NAMED) >= CHOSEN_ENOUGH
+        let chosen = |or_silent: bool| {
+            let links = || self.admitted().filter(|(_, it)| or_silent || it.is_live(cx));
+            let count = |near| links().filter(|(_, it)| it.chosen && it.is_near == near).count();
+            count(false) + count(true).min(NEAR_NAMED)
+        };
+        let excuses_silence =
+            || cx.lacks_processor() || (cx.is_source() && chosen(false) >= LINKS_MIN);
+        self.count() >= LINKS_ENOUGH && chosen(excuses_silence()) >= CHOSEN_ENOUGH
+    }
+
+    /// The least time between our dials. A player that has no link cannot measure its uplink, and its own dials
+    /// may be what drowns the answers. So it slows down the longer that none comes. One that knows few peers
+    /// makes few dials anyway, and may have only one of them to find.
+    pub(super) fn least_gap(&self, cx: &Context) -> Duration {
+        if cx.is_source() || self.count() > 0 || self.book.len() < CROWD_KNOWN {
+            return Duration::ZERO;
+        }
+        let doublings = (self.dialler.unanswered / DIALS_PER_DOUBLING).min(DOUBLINGS_MAX);
+        (period(cx) / SEARCH_DIALS_MAX * (1 << doublings)).min(GAP_MAX)
     }
 
     /// Dials that were answered after we had stopped counting on them may have overdrawn the budget.
     pub(super) fn pay_for_answer(&mut self, cx: &Context, price: Duration) {
+        self.dialler.unanswered /= 2;
         self.dialler.spent.charge(cx.now, price);
         self.dialler.spent.forgive_beyond(cx.now, cx.interval * BUDGET);
     }

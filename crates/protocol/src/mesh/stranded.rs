@@ -48,7 +48,9 @@ impl Stranded {
 impl Mesh {
     /// Whether the origins have places for everyone. A larger swarm has ways enough around a cut.
     pub(super) fn is_small(&self, cx: &Context) -> bool {
-        !self.origins.any_is_full() && (cx.role != Role::Origin || !self.is_crowded(cx))
+        !self.origins.any_is_full()
+            && (cx.role != Role::Origin || !self.is_crowded(cx))
+            && cx.manifest.seeders().is_none_or(|it| it.count() <= Role::Origin.links_max())
     }
 
     pub(crate) fn has_stranded_neighbour(&self, cx: &Context) -> bool {

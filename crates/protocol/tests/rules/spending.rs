@@ -122,3 +122,17 @@ fn a_stalled_download_that_lacks_processor_time_replaces_one_link_in_four_interv
     let [at_ease, busy] = [Rig::idle, Rig::pause].map(links_replaced);
     assert!(at_ease >= 100 && (5..=20).contains(&busy), "{at_ease} at ease, and {busy} when busy");
 }
+
+/// Each dial sends 9 kB before it gives up, and the slowest uplink carries 25 kB a second.
+#[test]
+fn a_player_that_has_no_link_and_gets_no_answer_slows_its_dials_to_fit_any_uplink() {
+    let mut rig = peer(Role::Player);
+    // The transport's first guess.
+    rig.give(Input::UplinkSpeed(2_000_000));
+    let mut dials_within = |intervals| {
+        rig.idle(INTERVAL * intervals);
+        rig.dialled_addresses.drain(..).count()
+    };
+    let [first, _, last] = [4, 60, 10].map(&mut dials_within);
+    assert!(first >= 50 && (8..=16).contains(&last), "{first} at first, and then {last}");
+}
