@@ -55,7 +55,7 @@ pub(super) struct Entry {
     /// It is gossip that an origin has handed on, having charged its source for one dial.
     is_prepaid: bool,
     /// We know of it only because a neighbour said, unasked, that it was stranded.
-    is_unasked: bool,
+    pub(super) is_unasked: bool,
     /// It may lie across a cut, so we call it up to so many more times.
     pub(super) calls_owed: u8,
 }

@@ -125,6 +125,11 @@ impl Link {
         }
     }
 
+    /// Whether we dialled the peer, if only to find that it had called us meanwhile.
+    pub(super) fn is_ours(&self) -> bool {
+        self.dialled || self.chosen
+    }
+
     /// A neighbour speaks at least once an interval.
     pub(super) fn is_live(&self, cx: &Context) -> bool {
         cx.now - self.heard_at < cx.interval * 5 / 4

@@ -46,10 +46,10 @@ impl Mesh {
         if !is_busy && purpose != Purpose::Search {
             return Some(Duration::ZERO);
         }
-        // Only the links that we chose count, since attackers can fill the rest.
-        let chosen = self.admitted().filter(|(_, it)| it.chosen && it.role != Some(Role::Origin));
+        // Only the links that we asked for count, since attackers can fill the rest.
+        let ours = self.admitted().filter(|(_, it)| it.is_ours() && it.role != Some(Role::Origin));
         let hopes = self.dialler.under_way(cx).filter(|dial| dial.want.is_some());
-        if chosen.take(LINKS_MIN).count() + hopes.count() < LINKS_MIN {
+        if ours.take(LINKS_MIN).count() + hopes.count() < LINKS_MIN {
             return Some(Duration::ZERO);
         }
         let price = cx.interval * if is_busy { PRICE_WHEN_BUSY } else { 1 };

@@ -1,5 +1,6 @@
 //! What a peer spends on new links while it, its neighbours or its origin lack processor time.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -10,15 +11,14 @@ use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig, id};
 
 const KNOWN: Range<Name> = 100..300;
 
+fn contact(name: Name, seeder: bool) -> Contact {
+    Contact { peer: id(name), address: SocketAddr::from(([127, 0, 0, 1], name)).into(), seeder }
+}
+
 /// It has just started, and knows of two hundred peers.
 fn peer(role: Role) -> Rig {
     let mut rig = Rig::new(&Launch::of_generations(1), role);
-    let contact = |name: Name| Contact {
-        peer: id(name),
-        address: std::net::SocketAddr::from(([127, 0, 0, 1], name)).into(),
-        seeder: role == Role::Seeder,
-    };
-    rig.restart_with(&Vec::from_iter(KNOWN.map(contact)));
+    rig.restart_with(&Vec::from_iter(KNOWN.map(|name| contact(name, role == Role::Seeder))));
     rig
 }
 
@@ -135,4 +135,24 @@ fn a_player_that_has_no_link_and_gets_no_answer_slows_its_dials_to_fit_any_uplin
     };
     let [first, _, last] = [4, 60, 10].map(&mut dials_within);
     assert!(first >= 50 && (8..=16).contains(&last), "{first} at first, and then {last}");
+}
+
+/// As in a fleet that starts at once. Links to such peers do not count as our own choice.
+#[test]
+fn peers_that_are_named_as_stranded_are_dialled_within_the_budget() {
+    for has_an_origin in [false, true] {
+        let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
+        assert!((10..20).chain(has_an_origin.then_some(ORIGIN)).all(|name| rig.link(name)));
+        for (reporter, first) in (10..20).zip(KNOWN.step_by(20)) {
+            let contacts = Vec::from_iter((first..first + 20).map(|name| contact(name, true)));
+            rig.say(reporter, Message::Stranded { is_isolated: false, contacts });
+        }
+        let mut made = 0;
+        for _ in 0..200 {
+            rig.wait(INTERVAL / 10);
+            rig.stamp_seals(ORIGIN).into_iter().for_each(|stamp| rig.say(ORIGIN, stamp));
+            made += answer(&mut rig, KNOWN);
+        }
+        assert!((20..=85).contains(&made), "{made} of 200, with an origin: {has_an_origin}");
+    }
 }
