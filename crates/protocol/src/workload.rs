@@ -2,8 +2,8 @@
 //!
 //! It is *overloaded* while its timers keep coming late. Checks and evidence then go on as before, and blocks
 //! give way to them: it asks few senders for whole batches, mixes whole batches, and announces what it has only
-//! with its status. It also waits longer before it seals again, audits or cancels, since what is late is probably
-//! its own doing, and each of those would make it later still. `journal/overload-costs-only-time.md` has the measurements.
+//! with its status. It also waits longer before it seals again, audits, cancels or dials, since what is late is
+//! probably its own doing, and each of those would make it later still. `journal/overload-costs-only-time.md` has the measurements.
 //!
 //! Audits always have one budget. Their time is measured from when the node gives out a job until it has the
 //! outcome. So a busy processor, a slow disk and a late loop all make audits dearer, and fewer are done just

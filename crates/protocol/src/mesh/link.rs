@@ -132,7 +132,7 @@ impl Link {
 
     /// A neighbour speaks at least once an interval.
     pub(super) fn is_live(&self, cx: &Context) -> bool {
-        cx.now - self.heard_at < cx.interval * 5 / 4
+        cx.now - self.heard_at < cx.interval * 5 / 4 + cx.workload.grace()
     }
 
     /// A neighbour behind a relay is taken to be where the origins are.

@@ -101,8 +101,10 @@ impl Download {
     pub(crate) fn is_starved(&self, cx: &Context) -> bool {
         let speed = self.narrows.speed().filter(|_| self.is_full(cx));
         let on_the_line = |speed| block_time(cx, speed) * self.senders().count() as u32;
+        let own_doing =
+            self.household.pause() + cx.workload.pause(cx.interval) + cx.workload.grace();
         cx.now - self.fed_at
-            > cx.interval * 2 + speed.map_or(Duration::ZERO, on_the_line) + self.household.pause()
+            > cx.interval * 2 + speed.map_or(Duration::ZERO, on_the_line) + own_doing
     }
 
     fn senders(&self) -> impl Iterator<Item = &Supplier> {
