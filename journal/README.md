@@ -106,6 +106,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [CPU for each gigabyte](cpu-per-gigabyte.md)
 - [A packet loop without tasks](a-packet-loop-without-tasks.md): a measured skeleton, and the loop that followed it
 - [Giving a peer less to do](less-to-do.md): arrival times and a longer period, fewer packets, and deadlines in place of ticks
+- [What an idle peer costs](what-an-idle-peer-costs.md): threads that polled, and a seeder at rest
 - [The cost of a payload](the-cost-of-a-payload.md)
 - [Whole batches, in turns](whole-batches-in-turns.md)
 - [Three rules that were tried and not kept](three-rules-that-were-not-kept.md): a busy origin's first copy, a seeder with no keys, and a restarted origin
