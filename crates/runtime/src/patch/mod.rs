@@ -80,8 +80,8 @@ use write_back::WriteBack;
 
 use crate::EarlyReads;
 
-/// Of the blocks that await a key, so many bytes stay in memory. That is all of them up to 13 Mbit/s with a key every 5 s,
-/// and on faster lines the earliest, which meet the most tripwires. `journal/fewer-passes-over-a-payload.md` has the figures.
+/// Of the blocks that await a key, so many bytes stay in memory, unless a generation is as large. Decoding and uploads
+/// then need all that a fast player may use. `journal/fewer-passes-over-a-payload.md` has the figures.
 const RECENT_BYTES: usize = 8 << 20;
 
 /// The file or folder, and the store that works on it.
@@ -138,8 +138,9 @@ impl Patch {
         let disk = Arc::new(early::Voiding { disk, early: early.clone(), layout: layout.clone() });
         let disk = Arc::new(WriteBack::new(Arc::new(patient::Patient(disk))));
         let home = Home { release: manifest.id(), disk: disk.clone(), labels: labels.clone() };
-        let mut store = Store::new(shared, identity.clone(), disk, &mut rand::rng())
-            .with_recent_blocks(RECENT_BYTES);
+        let recent = if layout.stride() < RECENT_BYTES as u64 { RECENT_BYTES } else { 0 };
+        let mut store =
+            Store::new(shared, identity.clone(), disk, &mut rand::rng()).with_recent_blocks(recent);
         if let Some(labels) = labels {
             store = store.with_labels(labels);
         }
