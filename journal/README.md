@@ -135,6 +135,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [A seeder with 2,000 links](two-thousand-links.md)
 - [A cheaper seeder](a-cheaper-seeder.md)
 - [Mixing a series](mixing-a-series.md): a request's blocks by a fast transform, and what each pass over a payload costs
+- [The packet path's last tenth](the-packet-paths-last-tenth.md): a whole launch's profile, servers' periods, and fewer hurries
 - [A seeder in shards](a-seeder-in-shards.md): packet loops that start at need, and share one uplink fairly
 - [A seeder's lock, and other mends](a-seeders-lock.md)
 - [Three small savings](three-small-savings.md): profiles of a source and a waiting player, a wider prefetch, and two trials that were dropped.

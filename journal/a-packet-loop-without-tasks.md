@@ -47,7 +47,7 @@ Both kinds ran in one launch of `bench/loop/run.py`, on four cores of a busy Xeo
 **We were wrong to credit all of the skeleton's gain to the tasks.** Futures and tokio are now 2% of a slow player, and the driver 3%. But the skeleton also had no driver, no NAT traversal, no reports and no files of state, and the product keeps those.
 The loop's worth is rather that a period is one line of it, and that [a shard](a-seeder-in-shards.md) is just another loop.
 
-**A longer period for a seeder** was not kept. At 200 Mbit/s, in five launches at the same time, two seeders used 6.5 CPU-s at 1 ms, 6.0 at 5, 5.5 at 10, 5.6 at 25, and 5.1 at 25 with the node in the loop.
+**A longer period for a seeder** was not kept then, and [has been since](the-packet-paths-last-tenth.md). At 200 Mbit/s, in five launches at the same time, two seeders used 6.5 CPU-s at 1 ms, 6.0 at 5, 5.5 at 10, 5.6 at 25, and 5.1 at 25 with the node in the loop.
 That is 1 to 2% of a launch. A busy seeder's period is 1 ms anyway, and every key would wait at its first hop.
 That may have been the wrong launch to judge by: in an overloaded `kestrel-1k` the 32 slow seeders used 2,100 to 2,200 CPU-s, a quarter of all honest peers' time. We did not profile them. Start there.
 
