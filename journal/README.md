@@ -108,6 +108,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [Giving a peer less to do](less-to-do.md): arrival times and a longer period, fewer packets, and deadlines in place of ticks
 - [What an idle peer costs](what-an-idle-peer-costs.md): threads that polled, and a seeder at rest
 - [The cost of a payload](the-cost-of-a-payload.md)
+- [Fewer passes over a payload](fewer-passes-over-a-payload.md): aligned buffers, decoding in one pass, and why the workers cannot give much more
 - [Whole batches, in turns](whole-batches-in-turns.md)
 - [Three rules that were tried and not kept](three-rules-that-were-not-kept.md): a busy origin's first copy, a seeder with no keys, and a restarted origin
 - [Packets beside QUIC](packets-beside-quic.md)

@@ -26,7 +26,8 @@ beforehand under a key which cannot be used twice. The test runs on the rig's cl
 **What is left to try.** Tags cannot be made beforehand on an ordinary disk. An origin that finds a key and its pages there sees the same whether it crashed before disclosing that key, or disclosed it and was
 then rolled back. No neighbour can show that a key is still secret, and in the second history the key would pass forgeries. So it takes a counter in hardware, or a second origin. That leaves a faster first pass. A first
 read is for three keys, or for as many as the pass takes. Tripwires have made each key 75% dearer, and a patch on a disk must be read from there: on four busy
-hyperthreads, 40 GB [took up to four minutes](../tagging-far-ahead.md#real-runs). [Other schedules](../tag-pages-in-a-file.md#the-first-pages-are-still-late) gained little. A cheaper MAC has not been tried, so this is open.
+hyperthreads, 40 GB [took up to four minutes](../tagging-far-ahead.md#real-runs). [Other schedules](../tag-pages-in-a-file.md#the-first-pages-are-still-late) gained little. [Aligned buffers](../fewer-passes-over-a-payload.md#an-origins-tags) took the first pass from 0.81 to 0.66 CPU-s/GB. With no key at all it costs 0.36, so a cheaper MAC could not halve it, and a disk of 500 MB/s would still take 80 s.
+So this is open, and what is left is a second origin.
 
 **Still open.** After the only origin of a large patch starts, some blocks cannot be checked by the MAC, and are not passed on meanwhile. That lasts for one read of the patch at best: for 40 GB, from ten seconds to four minutes on a small, busy machine. For 150 GB it was four minutes on eight busy hyperthreads. Expected failure:
 `a_new_origin_has_every_page_ready_for_its_first_key` in `crates/protocol/tests/rules/loaded_origin.rs`.
