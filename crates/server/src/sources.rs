@@ -150,12 +150,15 @@ impl Sources {
         pause: Duration,
         mut read: impl FnMut(u64) -> bool,
     ) {
+        let mut changes = self.keepers.rounds_asked().and(controls.changes());
         while !controls.is_stopped() {
             let round = self.keepers.round();
             if !read(round) {
                 return;
             }
-            self.keepers.await_round_after(round, controls, pause);
+            let next_in = || self.keepers.time_to_round_after(round);
+            changes.wait_until(pause, || controls.is_stopped() || next_in().is_some());
+            controls.sleep(next_in().unwrap_or_default());
         }
     }
 

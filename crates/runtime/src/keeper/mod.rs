@@ -20,7 +20,7 @@ use self::disk::Disk;
 pub use self::game::{GameKeeper, KeeperStatus};
 pub(crate) use self::game::{Handed, KeeperView, Kept};
 pub use self::sources::{Source, SourceKind, SourceRead};
-use crate::{Bell, Changes, Controls, Error};
+use crate::{Bell, Changes, Error};
 
 /// Callers can have the sources read out of turn no more often than this.
 const ROUND_GAP: Duration = Duration::from_millis(50);
@@ -109,14 +109,16 @@ impl Keepers {
         *round
     }
 
-    /// Blocks until a later [round](Self::round) than this one is due, or the `controls` are stopped, for this `time` at most.
-    pub fn await_round_after(&self, round: u64, controls: &Controls, time: Duration) {
-        let mut changes = self.0.round_asked.changes().and(controls.changes());
-        changes.wait_until(time, || controls.is_stopped() || lock(&self.0.round).0 != round);
+    /// How long it is until a later [round](Self::round) than this one is due, if any has been asked for.
+    pub fn time_to_round_after(&self, round: u64) -> Option<Duration> {
         let (latest, due) = *lock(&self.0.round);
-        if latest == round + 1 {
-            controls.sleep(due.saturating_duration_since(Instant::now()));
-        }
+        let left = due.saturating_duration_since(Instant::now());
+        (latest > round).then(|| if latest == round + 1 { left } else { Duration::ZERO })
+    }
+
+    /// Whenever a round is asked for.
+    pub fn rounds_asked(&self) -> Changes {
+        self.0.round_asked.changes()
     }
 
     /// Whenever a keeper holds something new, becomes sure, or has been given a read.
