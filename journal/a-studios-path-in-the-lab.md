@@ -36,14 +36,16 @@ Each trial ran beside its control, once, with 106 peers in three shares on four 
 | Every lane rests 0.5 ms of the slower time once it has caught up | 67 s against 70 | Too short: at that size a lane has a packet only every few milliseconds. |
 | Lanes rest 1 ms; the trunk has one sender, which rests 2 ms | 36 s against 42, for 12% more bytes | Taken. It adds up to 5 ms to a packet's way, and nothing in real time. One machine cannot show what it saves a tunnel. |
 
+On the same number of machines, a second run of `studio-5k` had those batches. The harness took 5,000 s, not 9,800, and the time that belongs to no process was 6,500, not 13,700. Its peers were of a later build too, and it was 7% shorter, so the batches alone gain somewhat less.
+
 Attackers cost six times a player each, and were left alone: most stay to the end, and a slower poll of their shared notes would weaken the attack.
 
-**The studio's machine is the limit of this design.** It was 26% busy in that run, and over 60% in its worst second. Ten times the players at K = 12 give it 3.3 times the work.
+**The studio's machine is the limit of this design.** It was 26% busy in the first run, and over 60% in its worst second. Ten times the players at K = 12 give it 3.3 times the work.
 The CDN sent 285 KB for each peer. Honest players' objects were a seventh of that, and most of the rest was probably the downloads of expelled attackers. A caching edge on each machine would take that load away, and is not built.
 
 ## Why players wait three times their bound
 
-That run's median wait was 57 s for a bound of 20, and 41 s of the mean were `unfilled`. **The launch is short of supply, and did not stall.** The one seeder that we read sent 16 to 20 of its 20 Mbit/s from 10 to 80 s, and the swarm delivered about 400 MB/s through the outage and the hotfix.
+The first run's median wait was 57 s for a bound of 20, and 41 s of the mean were `unfilled`. **The launch is short of supply, and did not stall.** The one seeder that we read sent 16 to 20 of its 20 Mbit/s from 10 to 80 s, and the swarm delivered about 400 MB/s through the outage and the hotfix.
 The bound takes every uplink to carry only payload, to honest players, and leaves the hotfix out. But the hotfix added 14% to the objects, and servers gave 11% of their bytes to attackers and 12% to other messages.
 Players' uplinks carried 58% payload, and a fifth of the blocks that they mixed never arrived. Those lines have a fiftieth of the real rates for the same handshakes, so this does not predict a real launch.
 

@@ -24,5 +24,6 @@ A player whose seeders fall silent together moves at once, to a region that its 
 
 **Still open.** After half of a large launch's servers had failed at once, expulsion took up to four key intervals. The known causes are mended, and a twin of 1,000 players shows no mob.
 With those rules, [50,000 real players](../fifty-thousand-on-a-slower-clock.md) still expelled one forger after 2.2 intervals, and some were later with others. A small simulated launch survives the failure, and is late only once its surviving servers are also short of processor time.
-In `studio-5k`, one of 5,000 players expelled one forger after 2.1 intervals. The only witness had an uplink of 0.2 Mbit/s, in the region whose servers had failed 8 s before. Its check failed after 4.8 s, and its proof took 3.8 s for the first hop and 0.3 s for the others to an origin. We did not keep that witness's record.
+In `studio-5k`, one of 5,000 players expelled one forger after 2.1 intervals. The only witness had an uplink of 0.2 Mbit/s, in the region whose servers had failed 8 s before. Its check failed after 4.8 s, and its proof took 3.8 s for the first hop and 0.3 s for the others to an origin. With a budget for dials, a second run was alike, but later: 2.3 intervals, for 4,384 peers. Its only witness was such a player too. That had the key at 40.4 s and checked the block at 44.3, presumably for lack of its tags, and its accusation took 3.4 s for the first hop.
+It made only five links in those ten seconds, so a mob of its own dials is not the cause. Its downlink was nearly idle while it waited, and it went on uploading blocks. So its requests probably waited in its own uplink, which a record does not show.
 The expected failure is `polluters_are_expelled_in_time_though_the_surviving_servers_are_overloaded`.
