@@ -12,7 +12,7 @@ use patchswarm_mirror::LazyClient;
 use patchswarm_monitor::Monitor;
 use patchswarm_runtime::files;
 use patchswarm_runtime::service::{Asker, Request, ServiceError, read_token};
-use patchswarm_runtime::{self as runtime, Controls, peer_identity};
+use patchswarm_runtime::{self as runtime, Bell, Controls, peer_identity};
 use patchswarm_server::Channels;
 use patchswarm_trust::{Digest, Identity, PatchId, PeerId, SeederList, Ticket};
 use tokio::runtime::{Builder, Runtime};
@@ -20,9 +20,9 @@ use tokio::runtime::{Builder, Runtime};
 use crate::bars::{Bars, ListReader};
 use crate::messages::{Heartbeat, Pass, Terms, Welcome};
 use crate::note::{self, Note};
-use crate::{Error, TICK, fleet, list_changes, lock, repeat};
+use crate::{Error, fleet, list_changes, lock, repeat};
 
-/// The pause between two tries at a service that does not answer.
+/// The pause between two tries at a service that does not answer, or at a note that cannot be saved.
 const RETRY_EVERY: Duration = Duration::from_secs(2);
 
 /// Whatever the service asks for, heartbeats are this far apart.
@@ -36,9 +36,6 @@ const TOTALS_MAX: usize = 128;
 
 /// How long the end waits for the service to hear of it.
 const FAREWELL_MAX: Duration = Duration::from_secs(2);
-
-/// How soon a note is saved, or the list is looked at for a new ban.
-const GLANCE: Duration = Duration::from_millis(200);
 
 /// How a seeder joins.
 #[derive(Clone)]
@@ -81,6 +78,8 @@ struct Shared {
     /// Whether the last heartbeat has left this seeder with the service's latest list.
     is_list_current: AtomicBool,
     refusal: Mutex<Option<Error>>,
+    /// Rung after each heartbeat, and each look at the list.
+    news: Bell,
 }
 
 struct Beater {
@@ -105,13 +104,22 @@ impl Enrolment {
         files::create_folder(&join.folder)?;
         let identity = peer_identity(&join.state)?;
         let runtime = Builder::new_current_thread().enable_all().build().map_err(Error::system)?;
-        let (controls, (terms, bans, is_list_current, refusal)) =
+        let (controls, (terms, bans, is_list_current, refusal, news)) =
             (join.controls.clone(), Default::default());
         let (note, bars) =
             (Note::new(join.folder.join("enrolment")), Bars::recall(&join.folder, &controls));
         let channels = Channels::live_first();
-        let shared =
-            Arc::new(Shared { join, channels, terms, note, bars, bans, is_list_current, refusal });
+        let shared = Arc::new(Shared {
+            join,
+            channels,
+            terms,
+            note,
+            bars,
+            bans,
+            is_list_current,
+            refusal,
+            news,
+        });
         // The service gives the terms again.
         let noted = shared.note.read().ok().flatten();
         let noted =
@@ -132,7 +140,8 @@ impl Enrolment {
             trouble: None,
         };
         let enrolment = Self { shared, beater: Arc::new(Mutex::new(beater)) };
-        let beater = enrolment.beater.clone();
+        let (beater, mut changes) =
+            (enrolment.beater.clone(), enrolment.shared.news.changes().and(controls.changes()));
         repeat("heartbeat", &controls, move || lock(&beater).beat())?;
         while lock(&enrolment.shared.terms).is_none() {
             if controls.is_stopped() {
@@ -140,12 +149,11 @@ impl Enrolment {
                     .take()
                     .unwrap_or(runtime::Error::Stopped.into()));
             }
-            thread::sleep(TICK / 4);
+            changes.wait(RETRY_EVERY);
         }
-        let (shared, mut reading) = (enrolment.shared.clone(), Default::default());
-        repeat("list", &controls, move || shared.read_the_list(&mut reading))?;
-        let shared = enrolment.shared.clone();
-        repeat("notes", &controls, move || shared.save_notes())?;
+        let mut reading = Default::default();
+        enrolment.shared.on_news("list", move |it| it.read_the_list(&mut reading))?;
+        enrolment.shared.on_news("notes", Shared::save_notes)?;
         Ok(enrolment)
     }
 
@@ -179,6 +187,19 @@ impl Enrolment {
 }
 
 impl Shared {
+    /// Does the `work` on a thread of its own, at each news and after the pause that it returns.
+    fn on_news(
+        self: &Arc<Self>,
+        name: &str,
+        mut work: impl FnMut(&Self) -> Duration + Send + 'static,
+    ) -> Result<(), Error> {
+        let (shared, mut news) = (self.clone(), self.news.changes());
+        repeat(name, &self.join.controls, move || {
+            news.wait(work(&shared));
+            Duration::ZERO
+        })
+    }
+
     fn take_up(&self, terms: Terms) -> Result<(), Error> {
         let ticket = terms.ticket.parse().map_err(|_| Error::OddReply("its ticket"))?;
         if !terms.channels.iter().all(|it| runtime::is_url(it.as_ref())) {
@@ -225,7 +246,7 @@ impl Shared {
     /// The list lies beside the first channel of the latest terms, since the game may have moved to another CDN.
     fn read_the_list(&self, (reader, read_at): &mut (ListReader, Option<Instant>)) -> Duration {
         if self.is_list_current.load(Ordering::Relaxed) {
-            return GLANCE;
+            return fleet::beat(0);
         }
         let controls = &self.join.controls;
         let count = controls.seeders().filter(|_| !self.lacks_bans()).map_or(0, |it| it.count());
@@ -237,13 +258,14 @@ impl Shared {
                 self.bars.offer(list, latest);
             }
             *read_at = Some(Instant::now());
+            self.news.ring();
         }
-        GLANCE
+        read_at.and_then(|it| pause.checked_sub(it.elapsed())).unwrap_or(fleet::beat(0))
     }
 
     fn save_notes(&self) -> Duration {
         note::save_all(&[&self.note, &self.bars.note], &self.join.monitor);
-        GLANCE
+        RETRY_EVERY
     }
 }
 
@@ -271,6 +293,7 @@ impl Beater {
             }
             _ => tracing::info!("the service hears this seeder again"),
         }
+        self.shared.news.ring();
         // A fleet that was started together must not call together.
         pause.mul_f64(rand::random_range(0.8..1.0))
     }

@@ -55,9 +55,6 @@ pub use crate::messages::parse_region;
 pub use crate::operator::Operator;
 pub use crate::serving::{Event, Hosting, Seeding, Serving};
 
-/// Between looks at a start that is under way.
-const TICK: Duration = Duration::from_millis(100);
-
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
     shared.lock().unwrap_or_else(PoisonError::into_inner)
 }
