@@ -12,6 +12,7 @@ import threading
 import time
 from collections import Counter, deque
 from collections.abc import Callable
+from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 
@@ -124,7 +125,7 @@ class Machine:
 
         def go_on() -> None:
             while True:
-                with contextlib.suppress(OSError):
+                with contextlib.suppress(OSError, HTTPException):
                     look()
                 time.sleep(pause_s)
 

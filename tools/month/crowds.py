@@ -9,7 +9,7 @@ import subprocess
 from pathlib import Path
 
 from processes import check, run, start, until
-from small import PORTS, Small, StandIn
+from small import PORTS, Small, StandIn, request
 
 SLOW_SYNC = """
 #include <stdio.h>
@@ -111,4 +111,20 @@ def bans_by_heartbeat() -> None:
     until(three_have_brought_none, "three bans in a row for which nobody fetched the list")
 
 
-SCENES = {it.__name__: it for it in [a_crowd_at_the_records, idle_callers, bans_by_heartbeat]}
+def a_seeder_is_called_once() -> None:
+    """Its port is closed afterwards, as if the next call were lost."""
+    game, seeder = Small(2), StandIn("seeder", 7500)
+    game.push("1")
+    for number in range(2):
+        game.serve(number)
+
+    def beat(server: int) -> dict[str, object]:
+        status, reply = request(PORTS[server], "/v1/seeders", f"Patchswarm {seeder.signature}", seeder.body)
+        return reply if status == 200 else {}
+
+    with socket.create_server(("127.0.0.1", 7500)):
+        until(lambda: beat(1) and game.operate("launch")["seeders"]["listed"], "one server's word to the other", pause_s=0.2)
+    check(until(lambda: beat(0), "the other's answer", pause_s=0.2)["unlisted"] is None, "a seeder that changes servers is called again")
+
+
+SCENES = {it.__name__: it for it in [a_crowd_at_the_records, idle_callers, bans_by_heartbeat, a_seeder_is_called_once]}

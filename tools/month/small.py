@@ -74,11 +74,12 @@ def with_clock(offset_s: int) -> str:
 class StandIn:
     """Sends a seeder's heartbeats."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, port: int | None = None) -> None:
         call(f"openssl genpkey -algorithm ed25519 -out {name}.pem")
         self.key = call(f"openssl pkey -in {name}.pem -pubout -outform der")[-32:].hex()
         self.body: dict[str, object] = {"peer": self.key, "pass": {"token": Path("keys/join.token").read_text().strip()}}
         self.body |= {"region": "eu", "sent_bytes": {}, "is_leaving": False, "bytes_per_s": 0, "capacity": 0, "has_limit": False}
+        self.body |= {"ip": "127.0.0.1", "port": port}
         Path("signed").write_text("patchswarm request\n" + json.dumps(self.body))
         self.signature = call(f"openssl pkeyutl -sign -rawin -inkey {name}.pem -in signed").hex()
 

@@ -128,6 +128,12 @@ impl Fleet {
         self.0.retain(|_, it| now_ms < it.until_ms.saturating_add(LOST_FOR_MS));
     }
 
+    /// Whether a call to this seeder has been answered there. That holds after its lease has run out: when the servers
+    /// return from an outage, calls to the whole fleet would be lost in the crowd, and each would unlist a sound seeder.
+    pub(crate) fn has_reached(&self, key: &PeerId, address: SocketAddr) -> bool {
+        self.0.get(key).is_some_and(|it| !it.has_left && it.address == Some(address))
+    }
+
     /// The seeders to list, with their regions. Those that were heard last come first.
     ///
     /// No lease runs out while nobody at all is heard. It is then more likely the servers that are cut off, and
@@ -208,6 +214,14 @@ mod tests {
         assert_eq!(Vec::from_iter(ours.listed(60_000).iter().map(|it| it.0)), ["r3", "r2"]);
         ours.forget_the_old(LOST_FOR_MS + 40);
         assert!(ours.listed(LOST_FOR_MS + 40).is_empty());
+    }
+
+    #[test]
+    fn a_seeder_that_fell_silent_is_not_called_again_but_one_that_left_or_moved_is() {
+        let ours = fleet(&[(1, 0, false), (2, 0, true)]);
+        let reached =
+            |(key, host)| ours.has_reached(&PeerId([key; 32]), ([127, 0, 0, host], 1).into());
+        assert_eq!([(1, 1), (1, 9), (2, 2), (3, 3)].map(reached), [true, false, false, false]);
     }
 
     #[test]

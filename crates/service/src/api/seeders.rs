@@ -43,9 +43,11 @@ impl Api {
         }
         let address =
             beat.port.map(|port| SocketAddr::new(beat.ip.unwrap_or(request.caller), port));
-        let unlisted = match address
-            .filter(|_| !beat.is_leaving && known.and_then(|it| it.address) != address)
-        {
+        let is_untried = |&address: &SocketAddr| {
+            let state = lock(&service.state);
+            ![&state.own, &state.others].iter().any(|it| it.fleet.has_reached(&beat.peer, address))
+        };
+        let unlisted = match address.filter(|_| !beat.is_leaving).filter(is_untried) {
             Some(address) => call(address).await.err(),
             None => None,
         };
