@@ -44,9 +44,10 @@ pub(crate) struct Member {
 /// It is taken every second, so that no heartbeat costs a pass over the fleet.
 #[derive(Default)]
 pub(crate) struct Headcount {
-    /// Those whose last heartbeat came here. A new fleet enrols at one server, and then spreads over all.
-    ours: usize,
-    theirs: usize,
+    /// With those that are lost. If their loss quickened the others' heartbeats, a full line would stay full.
+    known: usize,
+    living: usize,
+    /// Those of the living.
     regions: BTreeSet<String>,
 }
 
@@ -60,39 +61,41 @@ pub(crate) fn lease(beat: Duration) -> Duration {
 }
 
 impl Headcount {
-    /// Of the seeders that live, by what this server has heard itself and what the `others` have.
+    /// By what this server has heard itself, and what the `others` have.
     pub(crate) fn of(own: &Fleet, others: &Fleet, now_ms: u64) -> Self {
+        let later = |(key, ours)| match others.0.get(key) {
+            Some(theirs) => std::cmp::max_by_key(ours, theirs, |it| it.heard_ms),
+            None => ours,
+        };
+        let theirs_alone = others.0.iter().filter(|it| !own.0.contains_key(it.0)).map(|it| it.1);
         let mut count = Self::default();
-        for (key, member) in own.0.iter().filter(|it| it.1.lives(now_ms)) {
-            if others.0.get(key).is_none_or(|it| it.heard_ms <= member.heard_ms) {
-                count.ours += 1;
-                count.note_region(&member.region);
+        for member in own.0.iter().map(later).chain(theirs_alone).filter(|it| !it.has_left) {
+            count.known += 1;
+            if member.lives(now_ms) {
+                count.note_living(&member.region);
             }
-        }
-        for member in others.0.values().filter(|it| it.lives(now_ms)) {
-            count.theirs += 1;
-            count.note_region(&member.region);
         }
         count
     }
 
-    /// Counts a seeder that is new to this server, unless a list could not hold it.
+    /// Counts a seeder that no server has lately heard, unless a list could not hold it.
     pub(crate) fn admit(&mut self, region: &str) -> bool {
-        let has_room = self.ours.max(self.theirs) < SeederList::SEEDERS_MAX
+        let has_room = self.living < SeederList::SEEDERS_MAX
             && (self.regions.contains(region) || self.regions.len() < SeederList::REGIONS_MAX);
         if has_room {
-            self.ours += 1;
-            self.note_region(region);
+            self.known += 1;
+            self.note_living(region);
         }
         has_room
     }
 
-    /// The time between the heartbeats of this server's seeders.
+    /// The time between each seeder's heartbeats. One server can take them all, as it must when the others are down.
     pub(crate) fn beat(&self) -> Duration {
-        beat(self.ours)
+        beat(self.known)
     }
 
-    fn note_region(&mut self, region: &str) {
+    fn note_living(&mut self, region: &str) {
+        self.living += 1;
         if !self.regions.contains(region) {
             self.regions.insert(region.into());
         }
@@ -234,15 +237,14 @@ mod tests {
     }
 
     #[test]
-    fn seeders_that_have_moved_to_another_server_or_died_do_not_slow_the_heartbeats_here() {
+    fn the_whole_fleet_sets_the_pace_and_lost_seeders_do_not_quicken_it() {
         let heard = |keys: std::ops::Range<u16>, heard_ms| {
             let member = fleet(&[(1, heard_ms, false)]).0.pop_first().unwrap().1;
             let key = |it: u16| PeerId(*blake3::hash(&it.to_le_bytes()).as_bytes());
             Fleet(keys.map(|it| (key(it), member.clone())).collect())
         };
-        let mut own = heard(0..6000, 20);
-        own.merge(&heard(6000..8000, 0));
-        let beat = |others| Headcount::of(&own, &others, 25).beat().as_secs();
-        assert_eq!([Fleet::default(), heard(2000..6000, 21)].map(beat), [12, 4]);
+        let (own, others) = (heard(0..3000, 20), heard(2000..8000, 21));
+        let beat = |now_ms| Headcount::of(&own, &others, now_ms).beat().as_secs();
+        assert_eq!([25, 60_000].map(beat), [16, 16]);
     }
 }

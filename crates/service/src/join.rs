@@ -22,7 +22,7 @@ use crate::messages::{Heartbeat, Pass, Terms, Welcome};
 use crate::note::{self, Note};
 use crate::{Error, fleet, list_changes, lock, repeat};
 
-/// The pause between two tries at a service that does not answer, or at a note that cannot be saved.
+/// The pause between two tries at a service that has yet to answer, or at a note that cannot be saved.
 const RETRY_EVERY: Duration = Duration::from_secs(2);
 
 /// Whatever the service asks for, heartbeats are this far apart.
@@ -94,6 +94,8 @@ struct Beater {
     /// See [`Heartbeat::sent_bytes`].
     totals: BTreeMap<PatchId, u64>,
     best_bytes_per_s: u64,
+    /// What the service has last asked for. Failures are tried no sooner, so it returns from an outage to its usual load.
+    every: Duration,
     /// What the log has last said to be wrong.
     trouble: Option<String>,
 }
@@ -137,6 +139,7 @@ impl Enrolment {
             counted: (BTreeMap::new(), Instant::now()),
             totals: BTreeMap::new(),
             best_bytes_per_s: 0,
+            every: RETRY_EVERY,
             trouble: None,
         };
         let enrolment = Self { shared, beater: Arc::new(Mutex::new(beater)) };
@@ -272,9 +275,10 @@ impl Shared {
 impl Beater {
     /// Returns the time until the next.
     fn beat(&mut self) -> Duration {
-        let (pause, trouble) = match self.send(false) {
+        let trouble = match self.send(false) {
             Ok(Welcome { every_ms, unlisted, .. }) => {
-                (Duration::from_millis(every_ms.clamp(*BEATS.start(), *BEATS.end())), unlisted)
+                self.every = Duration::from_millis(every_ms.clamp(*BEATS.start(), *BEATS.end()));
+                unlisted
             }
             Err(error) if self.ends_with(&error) => {
                 *lock(&self.shared.refusal) = Some(error);
@@ -283,7 +287,7 @@ impl Beater {
             }
             Err(error) => {
                 self.shared.is_list_current.store(false, Ordering::Relaxed);
-                (RETRY_EVERY, Some(error.to_string()))
+                Some(error.to_string())
             }
         };
         match std::mem::replace(&mut self.trouble, trouble) {
@@ -295,7 +299,7 @@ impl Beater {
         }
         self.shared.news.ring();
         // A fleet that was started together must not call together.
-        pause.mul_f64(rand::random_range(0.8..1.0))
+        self.every.mul_f64(rand::random_range(0.8..1.0))
     }
 
     /// One that has enrolled goes on serving unless it is revoked, so that no fault of the service ends a fleet.

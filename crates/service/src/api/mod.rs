@@ -35,8 +35,9 @@ const OF_A_HOST: (u32, u32) = (20, 200);
 /// How many tickets one account may ask for a minute, and at once. Each costs the studio a request to its records.
 const OF_AN_ACCOUNT: (u32, u32) = (6, 20);
 
-/// What seeders are sent of the list: its changes, or all of it while the CDN does not give it. It has room for the longest.
-const LIST_KIB_PER_S: u32 = 16 << 10;
+/// The KiB of the list that seeders are sent a second, and at once: its changes, or all of it while the CDN does not give it.
+/// That carries a launch's bans, and the longest list. More could fill the server's line, whose losses would then change the list.
+const OF_THE_LIST: (u32, u32) = (2 << 10, 8 << 10);
 
 /// Less than a client waits, so that it hears why.
 const RECORDS_WAIT_MAX: Duration = Duration::from_secs(8);
@@ -80,11 +81,12 @@ impl Api {
         let hosts = Quota::per_second(count(OF_A_HOST.0)).allow_burst(count(OF_A_HOST.1));
         let accounts =
             Quota::per_minute(count(OF_AN_ACCOUNT.0)).allow_burst(count(OF_AN_ACCOUNT.1));
+        let lists = Quota::per_second(count(OF_THE_LIST.0)).allow_burst(count(OF_THE_LIST.1));
         Self {
             service,
             hosts: RateLimiter::keyed(hosts),
             accounts: RateLimiter::keyed(accounts),
-            lists: RateLimiter::direct(Quota::per_second(count(LIST_KIB_PER_S))),
+            lists: RateLimiter::direct(lists),
             turns: Turns::new(connections),
             client: LazyClient::default(),
         }

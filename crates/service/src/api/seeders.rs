@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use hyper::StatusCode;
-use patchswarm_trust::{Digest, GameGrant, Ledger};
+use patchswarm_trust::{Digest, GameGrant, Ledger, PeerId};
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -34,9 +34,7 @@ impl Api {
             return Err(Refusal::records_down());
         }
         let region = parse_region(&beat.region).map_err(Refusal::bad_request)?;
-        let known = lock(&service.state).own.fleet.0.get(&beat.peer).cloned();
-        let known = known.filter(|it| it.lives(service.now_ms()) && it.region == region);
-        if known.is_none() && !lock(&service.state).headcount.admit(&region) {
+        if !self.has_room_for(&beat.peer, &region) {
             let message =
                 "a game has at most 12 regions and 65,536 seeders; join a region that is near";
             return Err(Refusal::new(StatusCode::CONFLICT, "fleet_full", message));
@@ -88,6 +86,13 @@ impl Api {
         let list_changes = beat.list.and_then(|it| self.list_changes(it));
         let list = (beat.wants_list && list_changes.is_none()).then(|| self.list()).flatten();
         Ok(json!(Welcome { terms, every_ms, unlisted, bans, list_changes, list }))
+    }
+
+    fn has_room_for(&self, peer: &PeerId, region: &str) -> bool {
+        let (now_ms, mut state) = (self.service.now_ms(), lock(&self.service.state));
+        let known = [&state.own, &state.others].map(|it| it.fleet.0.get(peer));
+        let is_counted = known.iter().flatten().any(|it| it.lives(now_ms) && it.region == region);
+        is_counted || state.headcount.admit(region)
     }
 
     fn bill(&self, beat: &Heartbeat, ledger: &Ledger) {
