@@ -12,4 +12,4 @@ Found as new. Severity S3. Mended.
 
 **Test.** The scene `a_seeder_is_called_once` in `tools/month/crowds.py`, and `a_seeder_that_fell_silent_is_not_called_again_but_one_that_left_or_moved_is` in `crates/service/src/fleet.rs`.
 
-**Cost.** A seeder that crashes, and returns within 15 minutes at the same address behind a closed port, is listed. Before, that held for its lease. One that was stopped in good order is called again.
+**Cost.** A seeder that crashes, and returns within 15 minutes at the same address behind a closed port, is listed. Before, that held for its lease.
