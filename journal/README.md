@@ -131,6 +131,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [An origin under load](origin-under-load.md)
 - [One budget of work](one-budget-of-work.md)
 - [Why a starved player stopped uploading](a-starved-player.md)
+- [Making overload cost only time](overload-costs-only-time.md): few senders, longer waits and a longer period for a starved peer
 - [Tagging far ahead](tagging-far-ahead.md)
 - [Tag pages in a file](tag-pages-in-a-file.md)
 - [A seeder with 2,000 links](two-thousand-links.md)

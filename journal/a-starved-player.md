@@ -1,5 +1,7 @@
 # Why a starved player stopped uploading
 
+[A later page](overload-costs-only-time.md) has the few senders and the deeper bucket that this one leaves out.
+
 ## The problem
 
 Players that had under half of the processor time that they wanted uploaded a sixth of their proportional share, lost their links, and reported `udp_blocked`.

@@ -22,4 +22,4 @@ That time does not count as a sender's silence, unless no block at all has come 
 **Cost.** A staller keeps its link for longer beside a starved player, or one whose neighbours mostly collude. Its requests are still cancelled after 5 s.
 
 **Still open.** While most players lack processor time, expulsions and proofs are late by many key intervals. With [more time for each peer](../fifty-thousand-on-a-slower-clock.md), 50,000 real players did not collapse.
-The expected failure is `starved_players_expel_in_time`.
+An overloaded peer now [sheds load](../overload-costs-only-time.md), but origins that share a full machine with their players still expel late. The expected failure is `starved_players_expel_in_time`.
