@@ -15,6 +15,13 @@ struct Rig {
     frames: u32,
 }
 
+#[derive(Debug, PartialEq)]
+enum Next {
+    AtOnce,
+    AfterTheNap,
+    Later,
+}
+
 fn way() -> Path {
     Path::udp(([192, 0, 2, 1], 1).into())
 }
@@ -42,11 +49,15 @@ impl Rig {
         self.frames += 1;
     }
 
-    /// Returns how many batches it has written, and whether the loop may sleep.
-    fn pump(&mut self, now: Instant, read_until: Instant) -> (usize, bool) {
+    /// Returns how many batches it has written, and when it wants the next pump.
+    fn pump(&mut self, now: Instant, read_until: Instant) -> (usize, Next) {
         let mut out = Vec::new();
-        let may_sleep = self.pacer.pump(now, read_until, &mut out).is_some();
-        (out.len(), may_sleep)
+        let next = match self.pacer.pump(now, read_until, &mut out) {
+            None => Next::AtOnce,
+            Some(at) if at <= now => Next::AfterTheNap,
+            Some(_) => Next::Later,
+        };
+        (out.len(), next)
     }
 }
 
@@ -55,11 +66,11 @@ fn an_acknowledgement_takes_one_pump_and_a_loss_waits_for_a_read() {
     let start = Instant::now();
     let (mut rig, at) = (Rig::new(start), |ms| start + Duration::from_millis(ms));
     rig.pacer.send(LINK, Lane::Control, Default::default());
-    assert_eq!(rig.pump(start, start), (1, true));
+    assert_eq!(rig.pump(start, start), (1, Next::Later));
     rig.receive(100, at(10));
-    assert_eq!(rig.pump(at(70), at(70)), (1, true));
-    assert_eq!(rig.pump(at(900), at(80)), (0, false));
-    assert_eq!(rig.pump(at(900), at(900)), (2, true));
+    assert_eq!(rig.pump(at(70), at(70)), (1, Next::Later));
+    assert_eq!(rig.pump(at(900), at(80)), (0, Next::AfterTheNap));
+    assert_eq!(rig.pump(at(900), at(900)), (2, Next::Later));
 }
 
 #[test]
