@@ -221,6 +221,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [Checking a studio, its launchers and a seeder's shards on real processes](checking-a-studio.md)
 - [Settling the promises](settling-the-promises.md)
 - [Tests that were made strict again](tests-made-strict-again.md)
+- [Finding tests that fail now and then by holding threads up](holding-threads-up.md)
 - [Failing each call, and cutting the power at each step](each-call.md)
 - [Do the tests guard the eleven rules?](the-eleven-rules.md)
 - [A specification that a stranger can follow](a-specification.md)

@@ -43,4 +43,4 @@ against MinIO behind nginx, on four cores of a crowded machine. The scripts buil
 
 - `server_memory::an_origin_that_begins_to_follow_keeps_its_withdrawals` failed once in 13 runs on a crowded machine: `update` installed the withdrawn release. By reading, an origin counts a withdrawal as kept once the release's own state has it,
   while the game's memory and the markers are written afterwards. A kill can fall between them. That guess was the wrong way round: [the bug's page](bugs/an-origin-that-began-to-follow-forgot-its-memory.md) has the cause and the fix.
-- Three tests of `mid_launch` failed at a load near 1,000, with a link made again or more bytes than allowed. They pass in a whole run of CI on a machine of its own.
+- Three tests of `mid_launch` failed at a load near 1,000, with a link made again or more bytes than allowed. [The links were calls for a late key](holding-threads-up.md).
