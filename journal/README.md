@@ -71,6 +71,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [A forecast that counts on the sources](a-forecast-that-counts-on-the-sources.md)
 - [Who waits longest on home networks](who-waits-longest.md)
 - [One loop that dials](one-dial-loop.md)
+- [What a peer may spend on new links](spending-on-links.md)
 - [Waits and news of culprits, with too few places at the sources](places-at-sources.md)
 - [A list of seeders](a-list-of-seeders.md)
 - [Equal waits, leeches and fast uplinks](equal-waits.md)

@@ -16,6 +16,7 @@ A restarted seeder read each proof that it was asked for from its disk, and its 
 
 **Fix.** The loop no longer waits for those reads, and a source keeps what it has read. With a list of over 128 seeders, an origin names any of them, whether or not it has called.
 A player whose seeders fall silent together moves at once, to a region that its ticket picks, and spares the origins for up to an interval. A seeder keeps all its places.
+Since then, [a search's answered dials have a budget](../spending-on-links.md), and a seeder that loses its origins stops at 18 links. What that gains in a region's failure has not been measured.
 
 **Test.** `the_players_of_a_region_that_fails_spread_over_the_others_and_call_no_origin`, `a_listed_seeder_on_a_thin_line_keeps_its_places_however_many_have_called`,
 `a_restarted_source_goes_on_while_it_reads_a_proof_that_is_asked_for`, and `an_origin_spreads_a_crowd_over_the_list_and_not_over_the_few_seeders_that_have_called_it`.

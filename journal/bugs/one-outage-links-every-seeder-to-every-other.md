@@ -1,6 +1,6 @@
 # One outage of the origins links every seeder to every other for good
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Partly mended.
 
 **Family.** Servers.
 
@@ -12,12 +12,11 @@ Found as new. Severity S3. Open.
 
 **Cause.** A peer with no origin dials everyone until it is crowded, which for a seeder is 144 links. Only players close idle links. By reading, a link that a seeder has dialled never gives way to a player.
 
-**Fix.** None yet. Two rough trials each passed this case, and were not run against the other tests. A limit of twelve chosen links left 50 links, and stopping a whole seeder's dials at 24 left 41.
-Left to try: bound a seeder's links to seeders, and shed the surplus once an origin answers.
+**Fix.** [One rule for spending on links](../spending-on-links.md) ends a seeder's search where a player's ends. Once it has a route again, a whole seeder closes the unused links that it made, down to four. The finder's case now passes.
 
-**Test.** In the expected failure below, a seeder keeps all 100 links of an outage, and has 4 if there was none.
+**Test.** `a_seeder_sheds_the_links_of_an_outage_once_an_origin_is_back`, in `crates/protocol/tests/rules/listed_seeders.rs`, was the expected failure, and now allows six links and not fifty.
+`a_seeder_with_no_origin_stops_at_as_many_links_as_a_player` is in `spending.rs` beside it.
 
-**Cost.** None.
+**Cost.** A seeder with no origin tries fewer of its contacts.
 
-**Still open.** After an outage of all origins, seeders keep the links that they made to each other, and so have fewer places for players until they restart.
-The expected failure is `a_seeder_sheds_the_links_of_an_outage_once_an_origin_is_back`, in `crates/protocol/tests/rules/listed_seeders.rs`.
+**Still open.** A fleet of 8,000 still had a median of 16 links a minute after an outage, where it had 6 before. Two causes of that have been mended since, and no run of that size has confirmed it. It has no expected failure, since one seeder alone sheds all its links in time.

@@ -1,6 +1,6 @@
 # Seeders that starve their origin of processor time keep it starved
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Partly mended.
 
 **Family.** Servers.
 
@@ -12,12 +12,12 @@ Found as new. Severity S2. Open.
 If the origin had a further core, all had settled in 10 s.
 
 **Cause.** The start fills the cores, and the origin gets a fifth of the time that it needs. Each seeder then finds no live origin, and [dials everyone](one-outage-links-every-seeder-to-every-other.md). It also dials again each neighbour that has been silent for 1.25T. That mesh alone keeps the cores full.
+A peer that was named as stranded never counted as a chosen one, so seeders also dialled every such name.
 
-**Fix.** None yet. Three rough trials each cut the links opened a second, from 1,500: no dials while starved to 180, twelve chosen links to 600, and stopping a whole seeder's dials at 24 to under 10.
-None ended the collapse alone. All three together brought keys back within 40 s, in one run, with the cores still full.
+**Fix.** [One rule for spending on links](../spending-on-links.md) gives answered dials a budget, and a sated seeder stops asking for names. The fleet now settles by itself: 197 of 200 had fresh keys after 30 s, with 28 links each.
 
-**Test.** It has no expected failure yet. It has been shown only with hundreds of real processes on cores that nothing else uses.
+**Test.** Those in `crates/protocol/tests/rules/spending.rs` count one peer's handshakes while it, its neighbours or its origin are late. None runs hundreds of real processes.
 
-**Cost.** None.
+**Cost.** A peer that lacks processor time keeps poor neighbours for longer.
 
-**Still open.** If hundreds of seeders start at once on the few cores that the origin also uses, their calls to each other keep those cores full, and keys stop until the origin gets a core of its own.
+**Still open.** If 200 seeders start at once on the six cores that the origin also uses, the last of them need half a minute to enrol and get keys. It has no expected failure, since it shows only with hundreds of real processes.
