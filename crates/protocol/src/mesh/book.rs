@@ -273,6 +273,14 @@ impl Book {
         contact.address.direct.is_some_and(|it| self.introducers.charge(introducer, it))
     }
 
+    /// Forgets the names that were gathered in a search and never tried, and the calls owed to those who answer.
+    pub(super) fn end_search(&mut self) {
+        self.entries.retain(|it| !(it.is_gossip && it.history.outcome == Outcome::Untried));
+        let answering =
+            self.entries.values_mut().filter(|it| it.history.outcome != Outcome::Silent);
+        answering.for_each(|it| it.calls_owed = 0);
+    }
+
     pub(super) fn owe_calls(&mut self, peer: &PeerId, calls: u8) {
         self.entries_of(peer).for_each(|it| it.calls_owed = calls.max(it.calls_owed));
     }

@@ -8,9 +8,7 @@
 
 use std::time::Duration;
 
-use super::dialling::{SEARCH_DIALS_MAX, period};
 use super::near_contacts::NEAR_NAMED;
-use super::origins::CROWD_KNOWN;
 use super::{LINKS_MIN, Mesh};
 use crate::Role;
 use crate::context::Context;
@@ -23,11 +21,6 @@ const PRICE_WHEN_BUSY: u32 = 4;
 /// no further, or a region that is cut off would never stop changing its links.
 pub(super) const CHOSEN_ENOUGH: usize = 12;
 pub(super) const LINKS_ENOUGH: usize = Role::Player.links_max() * 3 / 4;
-
-/// See [`Mesh::least_gap`]. Dials that are the longest gap apart take a third of the slowest uplink.
-const DIALS_PER_DOUBLING: u32 = 64;
-const DOUBLINGS_MAX: u32 = 8;
-const GAP_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -68,17 +61,6 @@ impl Mesh {
         let excuses_silence =
             || cx.lacks_processor() || (cx.is_source() && chosen(false) >= LINKS_MIN);
         self.count() >= LINKS_ENOUGH && chosen(excuses_silence()) >= CHOSEN_ENOUGH
-    }
-
-    /// The least time between our dials. A player that has no link cannot measure its uplink, and its own dials
-    /// may be what drowns the answers. So it slows down the longer that none comes. One that knows few peers
-    /// makes few dials anyway, and may have only one of them to find.
-    pub(super) fn least_gap(&self, cx: &Context) -> Duration {
-        if cx.is_source() || self.count() > 0 || self.book.len() < CROWD_KNOWN {
-            return Duration::ZERO;
-        }
-        let doublings = (self.dialler.unanswered / DIALS_PER_DOUBLING).min(DOUBLINGS_MAX);
-        (period(cx) / SEARCH_DIALS_MAX * (1 << doublings)).min(GAP_MAX)
     }
 
     /// Dials that were answered after we had stopped counting on them may have overdrawn the budget.

@@ -156,3 +156,25 @@ fn peers_that_are_named_as_stranded_are_dialled_within_the_budget() {
         assert!((20..=85).contains(&made), "{made} of 200, with an origin: {has_an_origin}");
     }
 }
+
+#[test]
+fn a_seeder_does_not_go_on_to_call_all_those_that_were_stranded_in_its_own_outage() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
+    assert!((10..20).all(|name| rig.link(name)));
+    for (reporter, first) in (10..20).zip(KNOWN.step_by(20)) {
+        let contacts = Vec::from_iter((first..first + 20).map(|name| contact(name, true)));
+        rig.say(reporter, Message::Stranded { is_isolated: false, contacts });
+    }
+    let handshakes_within = |rig: &mut Rig, intervals| {
+        let step = |_| {
+            rig.wait(INTERVAL / 10);
+            rig.stamp_seals(ORIGIN).into_iter().for_each(|stamp| rig.say(ORIGIN, stamp));
+            answer(rig, KNOWN)
+        };
+        (0..intervals * 10).map(step).sum::<usize>()
+    };
+    assert!(handshakes_within(&mut rig, 5) >= 12);
+    assert!(rig.link(ORIGIN));
+    handshakes_within(&mut rig, 12);
+    assert_eq!(handshakes_within(&mut rig, 10), 0);
+}
