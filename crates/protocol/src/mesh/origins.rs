@@ -6,7 +6,7 @@ use patchswarm_trust::PeerId;
 use rand::RngExt;
 
 use super::history::{History, Outcome, Urgency};
-use super::spending::Purpose;
+use super::spending::{CROWD_KNOWN, Purpose};
 use super::{Link, Mesh, Needs};
 use crate::context::Context;
 use crate::random::jitter;
@@ -17,10 +17,6 @@ const ORIGINS_WANTED: usize = 2;
 
 /// A peer waits at most this many times as long for having neighbours that share its plight.
 const CROWD_MAX: usize = 4;
-
-/// One that knows of fewer peers than this, and has an isolated neighbour, waits half as long at most:
-/// it may be the only one of them that can reach an origin, and so few will not swamp it.
-pub(super) const CROWD_KNOWN: usize = 64;
 
 /// A newcomer that spares the origins calls them if no stamp has come within a quarter to a half of
 /// an interval, or of this time if that is shorter. Drawn at random, so that a crowd does not call together.
@@ -186,6 +182,7 @@ impl Mesh {
         }
 
         // Few peers' clocks are in dispute, and they have only an interval to find out.
+        // One that knows few, and has an isolated neighbour, may be the only one of them that can reach an origin.
         let is_needed = self.book.len() < CROWD_KNOWN && self.admitted().any(|(_, it)| it.isolated);
         let crowd_max = if is_needed { CROWD_MAX / 2 } else { CROWD_MAX };
         // A whole fleet loses its origins together, and the first seeder to get through brings all a route.

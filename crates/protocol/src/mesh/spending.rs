@@ -22,6 +22,9 @@ const PRICE_WHEN_BUSY: u32 = 4;
 pub(super) const CHOSEN_ENOUGH: usize = 12;
 pub(super) const LINKS_ENOUGH: usize = Role::Player.links_max() * 3 / 4;
 
+/// A peer that knows of fewer peers than this is in a swarm too small to swamp anyone.
+pub(super) const CROWD_KNOWN: usize = 64;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
     /// More or better neighbours, while the ones that we have will do.
@@ -36,7 +39,9 @@ impl Mesh {
     /// What such a dial takes from the budget if it is answered, or `None` if it must wait.
     pub(super) fn price(&self, cx: &Context, purpose: Purpose) -> Option<Duration> {
         let is_busy = cx.lacks_processor();
-        if !is_busy && purpose != Purpose::Search {
+        // A seeder may be the first of a fleet.
+        let is_among_few = !cx.is_source() && self.book.len() < CROWD_KNOWN;
+        if !is_busy && (purpose != Purpose::Search || is_among_few) {
             return Some(Duration::ZERO);
         }
         // Only the links that we asked for count, since attackers can fill the rest.
