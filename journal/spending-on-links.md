@@ -27,14 +27,14 @@ A peer cannot tell a cut from starvation beforehand, but the two differ in cost.
 | one of its first six, or to an origin that it has no link to | free | free |
 | for better neighbours | free | waits |
 | to one that did not answer before, or for a download that has stalled | free | 4 |
-| in search of a route, or to replace a silent link | 1 | 4 |
+| in search of a route, or to replace a silent link | 1; free for a player that knows of under 64 peers | 4 |
 
 The budget is 24, and one comes back in each key interval. Dials under way count against it. A cut therefore starts a search at full speed, and a lasting silence costs each peer one handshake in an interval.
 
 Three smaller rules go with it:
 
 - A seeder's search ends where a player's does, at 18 links of which it chose 12. It used to go on to 144. It then asks for no more names, and calls a dead origin half as often.
-- A whole seeder closes the unused links that it made, eight in an interval: down to twelve while it searches, and to four once it has had a route and an origin's answer for two intervals.
+- A whole seeder closes the unused links that it made, eight in an interval: down to twelve while it searches, and to four once it has had a route and an origin's answer for two intervals. It then forgets the names that the search had gathered.
 - With more listed seeders than an origin has places, nobody passes on the names of stranded peers. An outage had made every swarm look small.
 
 ## Each step
@@ -52,12 +52,14 @@ The third row has two changes, which we did not time apart. An earlier run of it
 
 [On 40 machines](eight-thousand-seeders.md), 8,000 seeders with only the second row's rules and no polling had a median of 6 links before a minute's outage, 20 at its end, and 16 a minute later. 8d381e4a had 39, 165 and 169.
 During the outage they opened 28 to 196 links a second in all, after the first ten seconds. All had keys 3.9 s after the origins' return, and 8d381e4a took 56 s.
-A later run, in which the studio's machine stayed overloaded, had 19 links a minute after the outage. The last two rows' rules have not run at that size.
+A later run, in which the studio's machine stayed overloaded, had 19 links a minute after the outage. The later rules have not run at that size.
 
 ## Wrong guesses
 
 - **That a late timer marks the starved.** With 200 processes on six cores, a wake-up is late by about the 100 ms that count as starvation. By their rate of dials, most seeders did not think themselves starved. The bounds must hold without that sign.
 - **That the search for a route made all the dials.** A peer that a neighbour has named as stranded never counts as chosen. A seeder that lacked four chosen seeders so dialled every such name, and for free. That leak showed only once keys came early.
+- **That shedding would do.** A hundred seeders still had 24 links 80 s after an outage, where they had 12 before. By reading, each owed a call to every other as to a stranded peer, and made those calls as it gained room.
+- **That small swarms could take the same rules.** With the budget and fewer requests for names at players too, the stress launch 77000806 was late under 37 of 96 salts, where it had been under 30. That may be chance, but so few peers swamp nobody, so they search as before.
 - **That the handshakes alone filled the cores.** With a tenth of them, the cores were still full. Handshakes then took a fifth of the samples, and the rest was the fixed cost of seeders and their links.
 
 ## What stands in the way

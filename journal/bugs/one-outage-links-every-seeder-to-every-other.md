@@ -12,10 +12,10 @@ Found as new. Severity S3. Partly mended.
 
 **Cause.** A peer with no origin dials everyone until it is crowded, which for a seeder is 144 links. Only players close idle links. By reading, a link that a seeder has dialled never gives way to a player.
 
-**Fix.** [One rule for spending on links](../spending-on-links.md) ends a seeder's search where a player's ends. Once it has a route again, a whole seeder closes the unused links that it made, down to four. The finder's case now passes.
+**Fix.** [One rule for spending on links](../spending-on-links.md) ends a seeder's search where a player's ends. Once it has a route again, a whole seeder closes the unused links that it made, down to four, and forgets the names that it gathered.
 
 **Test.** `a_seeder_sheds_the_links_of_an_outage_once_an_origin_is_back`, in `crates/protocol/tests/rules/listed_seeders.rs`, was the expected failure, and now allows six links and not fifty.
-`a_seeder_with_no_origin_stops_at_as_many_links_as_a_player` is in `spending.rs` beside it.
+`a_seeder_with_no_origin_stops_at_as_many_links_as_a_player` and `a_seeder_does_not_go_on_to_call_all_those_that_were_stranded_in_its_own_outage` are in `spending.rs` beside it.
 
 **Cost.** A seeder with no origin tries fewer of its contacts.
 

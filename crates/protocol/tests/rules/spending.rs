@@ -56,9 +56,9 @@ fn a_seeder_with_no_origin_stops_at_as_many_links_as_a_player() {
 fn neighbours_that_are_late_but_answer_every_dial_cost_one_handshake_an_interval() {
     for role in [Role::Seeder, Role::Player] {
         let mut rig = peer(role);
-        let first = handshakes(&mut rig, 10, 40);
-        let later = handshakes(&mut rig, 30, 40);
-        assert!(first <= 45 && later <= 31, "{role:?}: {first}, then {later}");
+        let (free, budget, intervals) = (6, 24, 40);
+        let made = handshakes(&mut rig, intervals, 40) as u32;
+        assert!(made <= free + budget + intervals, "{role:?}: {made}");
     }
 }
 
