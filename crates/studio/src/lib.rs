@@ -25,6 +25,7 @@ mod error;
 mod folders;
 mod given;
 mod grant;
+mod guard;
 mod import;
 mod in_clear;
 mod launch;

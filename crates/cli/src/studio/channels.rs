@@ -27,13 +27,13 @@ pub(crate) struct PromoteArgs {
     /// With --to, give the release to only this share of the channel's players; the rest keep its live one
     #[arg(long, value_name = "N", conflicts_with = "channel", value_parser = named::parse_percent)]
     percent: Option<u8>,
-    /// In a store, files that the channel's players are meant to lose; may be repeated
+    /// Files that the channel's players are meant to lose; may be repeated
     #[arg(long, value_name = "GLOB")]
     drop: Vec<String>,
     // Gains a promotion that is meant to look like a mistake, such as one that stops keeping a file. Off because
     // such a release deletes or resets players' files. Turn it on for that one promotion.
     // See journal/a-channels-history.md.
-    /// In a store, promote the release even if it looks like a mistake beside the one that it replaces
+    /// Promote the release even if it looks like a mistake beside the one that it replaces
     #[arg(long)]
     force: bool,
     /// The settings of a game in a store [default: patchswarm.toml]

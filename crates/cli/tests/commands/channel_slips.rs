@@ -155,13 +155,3 @@ fn a_granted_key_pushes_no_token_of_an_earlier_init() {
     game.launch.write("v1.0/env", format!("TOKEN={bare}"));
     game.start(&line).expect_failure(2, "every player would get");
 }
-
-#[test]
-#[should_panic(expected = "known issue: a rollback would skip the hotfix")]
-fn a_ledger_of_the_first_format_leads_no_rollback_past_a_hotfix() {
-    let ledger = Ledger::from_bytes(include_bytes!("../stored/8d381e4a-hotfix.ledger")).unwrap();
-    let live = ledger.channel("live.channel").unwrap();
-    let before = ledger.release(live.past.returns().next().unwrap()).unwrap().version;
-    let asks = live.last_rollback.is_some_and(|it| it.is_in_doubt);
-    assert!(before == "1.0.1" || asks, "known issue: a rollback would skip the hotfix");
-}

@@ -151,7 +151,6 @@ fn older_settings_do_not_open_a_game_that_has_been_closed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: with no store, `promote` compares nothing")]
 fn with_no_store_a_beta_takes_no_file_from_the_players() {
     let launch = crate::harness::Launch::new(1000, "");
     for (number, earlier) in [(1, ""), (2, "--keys r1"), (3, "--keys r1")] {
@@ -166,9 +165,6 @@ fn with_no_store_a_beta_takes_no_file_from_the_players() {
         )
     };
     launch.succeed(&promotion(2));
-    assert_eq!(
-        launch.command(&promotion(3)).output().unwrap().status.code(),
-        Some(2),
-        "known issue: with no store, `promote` compares nothing"
-    );
+    launch.fail(&promotion(3), 2, "french");
+    launch.succeed(&(promotion(3) + " --drop french"));
 }

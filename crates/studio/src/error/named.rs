@@ -128,6 +128,11 @@ pub enum NamedError {
     )]
     NothingEarlier { channel: String, version: String },
     #[error(
+        "an earlier program did not record whether {channel} went on from {before} or stepped back from it, so nothing \
+         was rolled back; promote there the release that players are to have, and run `patchswarm withdraw {version}`"
+    )]
+    UnknownPast { channel: String, version: String, before: String },
+    #[error(
         "{channel} has {live}, so nothing was rolled back; to stop {version}, run `patchswarm withdraw {version}`"
     )]
     NotLive { channel: String, version: String, live: String },
@@ -237,6 +242,7 @@ impl NamedError {
             | Self::UnfitRelease(_) => Code::Usage,
             Self::NothingLive(_)
             | Self::NothingEarlier { .. }
+            | Self::UnknownPast { .. }
             | Self::NothingForTheRest(_)
             | Self::LiveForAll { .. } => Code::Usage,
             Self::NotLive { .. } | Self::RolledBackAlready { .. } | Self::RollbackOvertaken(_) => {

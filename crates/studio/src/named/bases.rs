@@ -93,7 +93,7 @@ pub(super) fn players_release(draft: &Draft, file: &str) -> Option<PatchId> {
 }
 
 /// Whether a key that has been revoked has made the release. It may be a thief's, whose patterns nothing must inherit.
-pub(super) fn is_distrusted(draft: &Draft, patch: PatchId) -> bool {
+pub(crate) fn is_distrusted(draft: &Draft, patch: PatchId) -> bool {
     draft.release(patch).is_some_and(|it| draft.keys().revoked.contains(&it.signer))
 }
 
@@ -107,7 +107,7 @@ fn maybe_the_players(draft: &Draft) -> BTreeSet<PatchId> {
 }
 
 /// The release that most of a channel's players have, and that of its rollout. Players keep theirs while it names none.
-pub(super) fn last_given(state: &ChannelState) -> (Option<PatchId>, Option<PatchId>) {
+pub(crate) fn last_given(state: &ChannelState) -> (Option<PatchId>, Option<PatchId>) {
     let rolled_out = state.past.iter().next().filter(|it| it.1 == Exit::RolledOut);
     match state.live {
         Some(live) => (Some(live), state.next),

@@ -9,7 +9,6 @@
 
 mod bases;
 mod end;
-mod guard;
 mod init;
 mod list;
 mod objects;
@@ -19,6 +18,7 @@ mod prune;
 mod push;
 mod rollback;
 mod room;
+mod sealed;
 mod selected;
 mod turns;
 mod ways_back;
@@ -26,9 +26,8 @@ mod ways_back;
 use patchswarm_trust::{ChannelFile, KeptRelease, PatchId};
 
 pub use self::bases::BaseChoice;
+pub(crate) use self::bases::{is_distrusted, last_given};
 pub use self::end::end_channel;
-pub use self::guard::Losses;
-pub(crate) use self::guard::unlock_key;
 pub(crate) use self::init::repair;
 pub use self::init::{Init, Initialised, init};
 pub use self::list::{ListedChannel, ListedPush, ListedRelease, Listing};
@@ -38,8 +37,10 @@ pub(crate) use self::promote::{Promoting, hand_over};
 pub use self::prune::{Prune, Pruned, prune};
 pub use self::push::{Push, Pushed, push};
 pub use self::rollback::{Rollback, RolledBack, rollback};
+pub(crate) use self::sealed::unlock_key;
 pub(crate) use self::selected::Selected;
 pub use crate::error::NamedError;
+pub use crate::guard::Losses;
 pub use crate::store::NamedStore;
 use crate::store::in_lanes;
 

@@ -10,11 +10,11 @@ use patchswarm_trust::{Draft, Identity, Ledger, PatchId};
 use patchswarm_update::Release;
 use serde::Serialize;
 
-use super::guard::{Guard, Losses};
 use super::{
     NamedError, NamedStore, channel_file, channel_name, find_release, room, turns, ways_back,
 };
 use crate::change::{Changed, Delivery, Heard, OriginOutcome, Origins, Request, change_with};
+use crate::guard::{Guard, Losses};
 use crate::placing::{self, Placing};
 use crate::{Error, roster};
 
@@ -178,7 +178,11 @@ impl Promoting<'_> {
         let (request, began) = (Request::new(self.signer, Delivery::AtOnce), Instant::now());
         let (mut commit, reader) = (Some(commit), store.reopened());
         let &Self { signer, release, losses, .. } = self;
-        let guard = Guard { store: &reader, ledger: &ledger, signer, release, losses };
+        let read = |patch| match reader.release(&ledger, patch, signer) {
+            Err(Error::Named(NamedError::LostManifest(_))) => Ok(None),
+            read => read.map(Some),
+        };
+        let guard = Guard { read: &read, release, losses };
         let mut first_turn = None;
         loop {
             let mut changed = change_with(origins, store, &request, |draft, heard| {

@@ -18,10 +18,10 @@ use patchswarm_trust::{
 use patchswarm_update::{Base, Mistake, ObjectSource, Recipe, Release, Watcher};
 
 use super::bases::{self, BaseChoice, Bases};
-use super::guard::{Losses, unlock_key};
 use super::objects::{BaseObjects, Scratch};
 use super::promote::{Destination, Promoted, Promoting, Pushing};
 use super::turns::{self, Entered};
+use super::{Losses, unlock_key};
 use super::{NamedError, NamedStore, channel_file, ways_back};
 use crate::change::{Delivery, Origins, Request, change_with};
 use crate::paths::unless_forbidden;

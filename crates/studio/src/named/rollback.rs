@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use patchswarm_trust::{
-    ChannelState, Draft, Identity, LastRollback, Ledger, Manifest, PatchId, Statement,
+    ChannelState, Draft, Exit, Identity, LastRollback, Ledger, Manifest, PatchId, Statement,
 };
 use serde::Serialize;
 
@@ -133,7 +133,14 @@ impl Rollback {
         let version = version_of(draft, target);
         match target == live {
             true if release_before(draft, state).is_none() => {
-                Err(NamedError::NothingEarlier { channel: channel(), version })
+                Err(match last_standing(draft, state) {
+                    Some((patch, _)) => NamedError::UnknownPast {
+                        channel: channel(),
+                        version,
+                        before: version_of(draft, patch),
+                    },
+                    None => NamedError::NothingEarlier { channel: channel(), version },
+                })
             }
             false if draft.withdrawal(target).is_none() && state.next != Some(target) => {
                 Err(NamedError::NotLive {
@@ -147,10 +154,17 @@ impl Rollback {
     }
 }
 
-/// The last of the channel's [older releases](placing::older_releases) that still stands.
+/// The release to which the channel steps back, unless it has none or its history leaves that open.
 fn release_before(draft: &Draft, state: &ChannelState) -> Option<PatchId> {
-    placing::older_releases(draft, state)
-        .find(|it| draft.withdrawal(*it).is_none() && !is_distrusted(draft, *it))
+    last_standing(draft, state).filter(|it| it.1 == Exit::Replaced).map(|it| it.0)
+}
+
+/// The last kept release that still stands, of those from which the channel may have gone on.
+fn last_standing(draft: &Draft, state: &ChannelState) -> Option<(PatchId, Exit)> {
+    let stands = |it| {
+        draft.release(it).is_some() && draft.withdrawal(it).is_none() && !is_distrusted(draft, it)
+    };
+    state.past.iter().find(|(patch, exit)| exit.may_be_a_return() && stands(*patch))
 }
 
 /// Where each channel goes on which this release is live, or is being rolled out.
@@ -194,5 +208,33 @@ fn manifest_unless_lost(
     match store.manifest(ledger, patch) {
         Err(Error::Named(NamedError::LostManifest(_))) => Ok(None),
         read => read.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// 8d381e4a pushed a beta and then a hotfix, and promoted the beta.
+    const HOTFIX: &[u8] = include_bytes!("../../../cli/tests/stored/8d381e4a-hotfix.ledger");
+
+    #[test]
+    fn a_ledger_of_the_first_format_leads_no_rollback_past_a_hotfix() {
+        let ledger = Ledger::from_bytes(HOTFIX).unwrap();
+        let mut draft = Draft::after(&ledger, ledger.change());
+        let rollback = Rollback { channel: "live".into(), release: None, reason: None };
+        let refusal = rollback.target(&draft, "live.channel").unwrap_err();
+        assert!(
+            matches!(&refusal, NamedError::UnknownPast { before, .. } if before == "1.0.1"),
+            "{refusal}"
+        );
+
+        let beta = draft.channel("live.channel").unwrap().live.unwrap();
+        let hotfix = find_release(draft.releases(), "1.0.1").unwrap();
+        placing::put_instead(&mut draft, "live.channel", hotfix).unwrap();
+        placing::edit(&mut draft, "live.channel", |it| it.past.abandon(|it| it == beta));
+        assert_eq!(rollback.target(&draft, "live.channel").unwrap(), hotfix);
+        let before = steps_back(&draft, hotfix)["live.channel"].unwrap();
+        assert_eq!(version_of(&draft, before), "1.0");
     }
 }

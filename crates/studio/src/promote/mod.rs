@@ -10,7 +10,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use patchswarm_runtime::{file_name_of, files, is_url, unix_ms};
-use patchswarm_trust::{ChannelFile, Draft, Hint, Identity, Ledger, PatchId};
+use patchswarm_trust::{
+    ChannelFile, ChannelState, Draft, Hint, Identity, Ledger, Manifest, PatchId,
+};
 use patchswarm_update::Release;
 
 pub use self::advice::Advice;
@@ -20,8 +22,10 @@ use crate::KeyError;
 use crate::change::{self, Changed, Delivery, Heard, OriginOutcome, Request};
 use crate::folders::{FolderList, Folders, LOCK_WAIT, Target, Wanted, Written};
 use crate::given::{Channel, Given, Located, is_a_channels_name, shown};
+use crate::guard::Guard;
 use crate::paths::{ensure_local, folder_of};
 use crate::placing::{self, Placing};
+use crate::release::bases::UNLOCK_KEY;
 use crate::subject::ensure_may_sign;
 use crate::{Error, OutOfReach, roster, site};
 
@@ -63,7 +67,7 @@ pub struct PromoteOptions {
     pub config: Option<PathBuf>,
     /// For such a game, how long an origin may take to fetch the release.
     pub wait: Duration,
-    /// For such a game, what the channel's players are meant to lose.
+    /// What the channel's players are meant to lose.
     pub losses: crate::named::Losses,
 }
 
@@ -237,6 +241,7 @@ impl<'a> Promoter<'a> {
             return Err(Error::SiteLost(site.clone()));
         }
         let old = read_target(&options.channel)?;
+        before.iter().try_for_each(|it| self.ensure_no_loss(draft, it, old.as_ref()))?;
         let past = Past::read(old.as_ref(), before.as_ref(), draft, manifest.id());
         let inherited = before.and_then(|it| it.valid_ms).map(Duration::from_millis);
         let valid = options
@@ -267,6 +272,34 @@ impl<'a> Promoter<'a> {
         self.lay_out(draft, &past, old.as_ref())?;
         renewer.write_secret()?;
         Ok(Placed { past, renewer })
+    }
+
+    /// Compares the release with those of the channel's `state`, to which its `old` file leads.
+    fn ensure_no_loss(
+        &self,
+        draft: &Draft,
+        state: &ChannelState,
+        old: Option<&Channel>,
+    ) -> Result<(), Error> {
+        let read = |patch| {
+            let Some(channel) = old.or(self.source.as_ref()) else { return Ok(None) };
+            channel.release_if_there(patch)?.map(|it| self.opened(draft, it.manifest)).transpose()
+        };
+        let release = &self.opened(draft, self.release.manifest().clone())?;
+        Guard { read: &read, release, losses: &self.options.losses }.check(draft, state, None)
+    }
+
+    /// A sealed release stays so unless it has been unlocked, or its key is in one of the game's folders.
+    fn opened(&self, draft: &Draft, manifest: Manifest) -> Result<Release, Error> {
+        let mut release =
+            Release::maybe_sealed(manifest.clone(), draft.unlock(manifest.id()).map(|it| it.key))?;
+        for path in self.outs.iter().map(|it| it.join(UNLOCK_KEY)) {
+            if release.is_sealed() && files::is_file(&path)? {
+                release =
+                    Release::maybe_sealed(manifest.clone(), Some(files::read_unlock_key(&path)?))?;
+            }
+        }
+        Ok(release)
     }
 
     /// A release that comes from another channel must still be live there. One that a retired key has signed, or that

@@ -12,7 +12,7 @@ use crate::paths::{ensure_local, if_sound, manifest_in, public_manifest, unless_
 use crate::{Error, base_note};
 
 /// The secret of a sealed release, in its `--out`.
-pub(super) const UNLOCK_KEY: &str = "unlock.key";
+pub(crate) const UNLOCK_KEY: &str = "unlock.key";
 
 /// The release that `--base` names.
 pub(super) struct Named {

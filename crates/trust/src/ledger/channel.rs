@@ -259,11 +259,11 @@ impl ChannelState {
         Self { earlier, past, highest_rank, promoted_ms, turn, valid_ms, site, ..Self::default() }
     }
 
-    /// Completes a history that was [only ids](Past::of_ids). Such a format has only the releases' numbers to show
-    /// that the channel stepped back from one.
-    pub(super) fn abandon_the_newer(&mut self, number_of: impl Fn(PatchId) -> Option<u64>) {
+    /// Completes a history that was [only ids](Past::of_ids). The channel may have stepped back from a release with a
+    /// higher number than the live one, or gone on from it to a beta that was made earlier.
+    pub(super) fn doubt_the_newer(&mut self, number_of: impl Fn(PatchId) -> Option<u64>) {
         if let Some(live) = self.live.and_then(&number_of) {
-            self.past.abandon(|it| number_of(it).is_some_and(|it| it > live));
+            self.past.doubt(|it| number_of(it).is_some_and(|it| it > live));
         }
     }
 

@@ -125,7 +125,7 @@ impl Channel {
             imported: self.imported,
             ..ChannelState::default()
         };
-        state.abandon_the_newer(number);
+        state.doubt_the_newer(number);
         // The format does not tell a rollback from a withdrawal and a promotion, so the studio must say what it means.
         let is_withdrawn = |patch: &PatchId| withdrawals.contains_key(patch);
         let last = state.former().find(|it| number(*it).is_some()).filter(is_withdrawn);

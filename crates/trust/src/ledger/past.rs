@@ -21,6 +21,15 @@ pub enum Exit {
     Abandoned,
     /// Only a share of the players had it.
     RolledOut,
+    /// A format that listed only ids has left it open whether the channel went on from it or stepped back.
+    Unknown,
+}
+
+impl Exit {
+    /// Whether a rollback may have to return to such a release.
+    pub fn may_be_a_return(self) -> bool {
+        matches!(self, Self::Replaced | Self::Unknown)
+    }
 }
 
 /// The releases that a channel has left, the latest first, each once.
@@ -49,9 +58,15 @@ impl Past {
         self.iter().filter(|it| it.1 == Exit::Replaced).map(|it| it.0)
     }
 
+    /// Notes of each release that `is_doubtful` that it may not be one to return to.
+    pub(super) fn doubt(&mut self, is_doubtful: impl Fn(PatchId) -> bool) {
+        let doubtful = self.0.iter_mut().filter(|it| it.1 == Exit::Replaced && is_doubtful(it.0));
+        doubtful.for_each(|it| it.1 = Exit::Unknown);
+    }
+
     /// Rules out a return to each release that `is_gone`.
     pub fn abandon(&mut self, is_gone: impl Fn(PatchId) -> bool) {
-        let gone = self.0.iter_mut().filter(|it| it.1 == Exit::Replaced && is_gone(it.0));
+        let gone = self.0.iter_mut().filter(|it| it.1.may_be_a_return() && is_gone(it.0));
         gone.for_each(|it| it.1 = Exit::Abandoned);
     }
 
@@ -65,7 +80,7 @@ impl Past {
 
     /// A release that was live for everyone before its rollout keeps its place.
     pub(super) fn add(&mut self, patch: PatchId, exit: Exit) {
-        if exit != Exit::RolledOut || self.exit_of(patch) != Some(Exit::Replaced) {
+        if exit != Exit::RolledOut || !self.exit_of(patch).is_some_and(Exit::may_be_a_return) {
             self.0.retain(|it| it.0 != patch);
             self.0.insert(0, (patch, exit));
             self.forget_the_oldest();
@@ -75,7 +90,7 @@ impl Past {
     /// Takes out a release that is live again. If that is a return, the channel has stepped back from all since.
     pub(super) fn take(&mut self, patch: PatchId) {
         if self.exit_of(patch) == Some(Exit::Replaced) {
-            let since = Vec::from_iter(self.returns().take_while(|it| *it != patch));
+            let since = Vec::from_iter(self.iter().map(|it| it.0).take_while(|it| *it != patch));
             self.abandon(|it| since.contains(&it));
         }
         self.0.retain(|it| it.0 != patch);

@@ -72,7 +72,7 @@ impl Draft {
     /// Enters a channel from before ledgers, whose `state` must say what it was
     /// [`imported`](ChannelState::imported) from. A higher serial or any promotion outranks it.
     pub fn import_channel(&mut self, name: &str, mut state: ChannelState) {
-        state.abandon_the_newer(|patch| self.release(patch).map(|it| it.number));
+        state.doubt_the_newer(|patch| self.release(patch).map(|it| it.number));
         let state = self.channel(name).map_or(state.clone(), |ours| ours.reconciled(&state));
         if self.channel(name) != Some(&state) {
             self.entries.channels.set(name.into(), state, self.change);

@@ -1,11 +1,10 @@
 //! The checks that `push` makes against its base, made again against the release that a channel's players have.
 
-use patchswarm_trust::{ChannelState, Draft, Identity, Ledger, PatchId, Salt, UnlockKey};
+use patchswarm_trust::{ChannelState, Draft, PatchId};
 use patchswarm_update::{Mistake, Release};
 
-use super::bases::{is_distrusted, last_given};
-use super::{NamedError, NamedStore};
 use crate::Error;
+use crate::named::{is_distrusted, last_given};
 use crate::placing::older_releases;
 
 /// What the studio has said of the losses that a promotion may bring.
@@ -18,19 +17,17 @@ pub struct Losses {
 }
 
 /// Compares one release with those that it would replace.
-pub(super) struct Guard<'a> {
-    pub(super) store: &'a NamedStore,
-    /// The store's manifests are read under this.
-    pub(super) ledger: &'a Ledger,
-    pub(super) signer: &'a Identity,
-    pub(super) release: &'a Release,
-    pub(super) losses: &'a Losses,
+pub(crate) struct Guard<'a> {
+    /// Reads one of those. `None` if its manifest is lost: promoting another release is how a studio gets past that.
+    pub(crate) read: &'a dyn Fn(PatchId) -> Result<Option<Release>, Error>,
+    pub(crate) release: &'a Release,
+    pub(crate) losses: &'a Losses,
 }
 
 impl Guard<'_> {
     /// A step back to a release that the channel has gone on from is meant to undo what came since, and a release that
     /// it names has been let in before. `base` is the release with which a running push has compared its build.
-    pub(super) fn check(
+    pub(crate) fn check(
         &self,
         draft: &Draft,
         state: &ChannelState,
@@ -51,34 +48,17 @@ impl Guard<'_> {
         let live = live.into_iter().chain(older_releases(draft, state)).find(is_good);
         for replaced in live.into_iter().chain(next.filter(is_good)).filter(|it| Some(*it) != base)
         {
-            match self.store.release(self.ledger, replaced, self.signer) {
-                // Promoting another release is how the studio gets past one that the store has lost.
-                Err(Error::Named(NamedError::LostManifest(_))) => {}
-                old => {
-                    mistakes.extend(self.release.mistakes_in_replacing(&old?, &self.losses.drop)?)
+            match (self.read)(replaced) {
+                Ok(Some(old)) => {
+                    mistakes.extend(self.release.mistakes_in_replacing(&old, &self.losses.drop)?)
                 }
+                Ok(None) => {}
+                Err(error) if self.losses.force => {
+                    tracing::warn!(%error, "the release is not compared with the one that it replaces")
+                }
+                Err(error) => return Err(error),
             }
         }
         Ok(Mistake::refuse(mistakes, self.losses.force)?)
     }
-}
-
-impl NamedStore {
-    /// A release of this store, opened if the `signer` has sealed it.
-    pub(super) fn release(
-        &self,
-        ledger: &Ledger,
-        patch: PatchId,
-        signer: &Identity,
-    ) -> Result<Release, Error> {
-        let manifest = self.manifest(ledger, patch)?;
-        let key = unlock_key(signer, manifest.salt());
-        Ok(Release::maybe_sealed(manifest, Some(key))?)
-    }
-}
-
-/// The key of a sealed push follows from the key that signed it, so a runner that vanishes loses nothing.
-pub(crate) fn unlock_key(signer: &Identity, salt: Salt) -> UnlockKey {
-    let material = [&signer.to_bytes()[..], &salt].concat();
-    UnlockKey(blake3::derive_key("patchswarm 1 unlock key of a push", &material))
 }
