@@ -94,11 +94,6 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 - [An obstacle in a later part was met only after the game had been changed](a-later-parts-obstacle-is-met-after-the-change.md) (S3, partly mended; found as new). In a game with no record, an obstacle in a part that is being added is met only after the other parts have been updated. The game is then playable.
 - [`status` beside an update made it fail](status-beside-an-update-makes-it-fail.md) (S3, partly mended; found as new). On Windows, a `status` or `verify` that began before this program's first update of a game has no file to lock, and may write none. If it holds one file for over 10 s, it can end that one update with exit code 6, as if the game were running. Run the update again.
 
-## Mistakes in a release
-
-- [A rollback skips the hotfix in a history that 8d381e4a wrote](a-rollback-skips-a-hotfix-of-the-first-format.md) (S1, open; found as new). If 8d381e4a promoted a beta over a hotfix that was pushed after it, `rollback` passes over that hotfix. Promote the hotfix, and then withdraw the beta.
-- [With no store, `promote` does not compare a release with the one that it replaces](with-no-store-promote-compares-nothing.md) (S1, open; found as new). With no store, a promotion can delete or reset players' files, or replace the game with a tool, if its release was not made from the live one. Give the live channel to `release --base`.
-
 ## Servers
 
 - [Seeders that starve their origin of processor time keep it starved](seeders-that-starve-their-origin-keep-it-starved.md) (S2, open; found as new). If hundreds of seeders start at once on the few cores that the origin also uses, their calls to each other keep those cores full, and keys stop until the origin gets a core of its own.
@@ -267,6 +262,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [A rollback deletes a part that only a fetch left out](a-rollback-deletes-a-part-that-only-a-fetch-left-out.md) | new |
 | S1 | [A rollback from another folder misses an origin](a-rollback-from-another-folder-misses-an-origin.md) | new |
 | S1 | [A rollback in the other order withdraws the good release](a-rollback-in-the-other-order-withdraws-the-good-release.md) | B122 |
+| S1 | [A rollback skips the hotfix in a history that 8d381e4a wrote](a-rollback-skips-a-hotfix-of-the-first-format.md) | new |
 | S1 | [A rollback skips the hotfix that was live before](a-rollback-skips-the-hotfix-that-was-live-before.md) | new |
 | S1 | [A rollback succeeded though every sync of the store had failed](a-rollback-succeeded-with-no-sync.md) | new |
 | S1 | [A rollback that exits with 5 for a lost manifest does not stand](a-rollback-stops-at-a-lost-manifest.md) | new |
@@ -463,6 +459,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S1 | [Vouch misses the withdrawal in the site's copy](vouch-misses-the-withdrawal-in-the-sites-copy.md) | new |
 | S1 | [With a link to the key, `withdraw` misses the release's folder](a-linked-key-withdraws-past-its-folder.md) | new |
 | S1 | [With no record, a file that changed before it was dropped stays in the game](a-file-that-changed-before-it-was-dropped-stays.md) | new |
+| S1 | [With no store, `promote` does not compare a release with the one that it replaces](with-no-store-promote-compares-nothing.md) | new |
 | S1 | [With the manifest as a URL, statements overwrote each other and were never read](statements-for-urls-shared-a-file.md) | new |
 | S1 | [With the origins down, `amend` and `unlock` read no mirror](with-the-origins-down-no-mirror-was-read.md) | new |
 | S1 | [Withdraw succeeds while the uploaded channel says yes](withdraw-succeeds-while-the-uploaded-channel-says-yes.md) | new |
@@ -930,6 +927,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A fault test needed the MAC to win a race](a-fault-test-needed-the-mac-to-win-a-race.md) | new |
 | S3 | [A fetch counted on a kept file that the release renames](a-fetch-counts-on-a-kept-file-that-is-renamed.md) | new |
 | S3 | [A fetch counted on staged files that a later run could delete](a-fetch-counts-on-another-releases-stage.md) | new |
+| S3 | [A fetch did not wait for the origin that it had just reached](a-fetch-did-not-wait-for-the-origin-that-it-had-reached.md) | new |
 | S3 | [A few neighbours could take all the room for requests, and sit on it](hogs-take-the-room-for-requests.md) | L9 |
 | S3 | [A few seconds of bad radio slowed a player for ten minutes](bad-radio-capped-udp-for-ten-minutes.md) | new |
 | S3 | [A few slow clocks outvoted an origin whose backers had just been cut off](slow-clocks-forced-a-recount.md) | new |
@@ -987,6 +985,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A move that stops at a retired origin says that nothing was written](a-move-stops-half-way-at-a-retired-origin.md) | new |
 | S3 | [A moved origin keeps its old address in a push that overlaps](a-moved-origin-keeps-its-address-in-a-push-that-overlaps.md) | new |
 | S3 | [A neighbour that flooded a link with packets of no frame could come straight back](a-frameless-flood-was-not-banned.md) | K19c |
+| S3 | [A new fleet slowed the server at which it enrolled](a-new-fleet-slowed-its-first-server.md) | new |
 | S3 | [A new login key was refused for good](a-new-login-key-was-refused-for-good.md) | new |
 | S3 | [A new outside port silenced neighbours behind NATs](a-new-outside-port-silences-neighbours.md) | new |
 | S3 | [A new seeder never serves an earlier release](a-new-seeder-never-serves-an-earlier-release.md) | new |
@@ -1068,6 +1067,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A source that was given any free port could find it taken on TCP](a-free-port-was-taken-on-tcp.md) | new |
 | S3 | [A source whose repair waited for room judged no block](a-full-disk-kept-a-source-from-judging.md) | new |
 | S3 | [A stale channel is passed over, and not refused](a-stale-channel-is-passed-over-and-not-refused.md) | new |
+| S3 | [A stampede for tickets shut out the operator, and made players give up](a-stampede-for-tickets-shut-out-the-operator.md) | new |
 | S3 | [A standard input that did not block was taken for a stop](an-input-that-did-not-block-was-a-stop.md) | new |
 | S3 | [A stash that passed the limit on a file left the game without its paks](a-stash-that-could-not-be-made-kept-the-paks.md) | new |
 | S3 | [A state folder knows only its last download](a-state-folder-knows-only-its-last-download.md) | new |
@@ -1138,6 +1138,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | B51 |
 | S3 | [An origin whose system wrongly calls its clock synchronised is believed](a-time-service-does-not-notice-a-freeze.md) | new |
 | S3 | [An origin with a new key reported that a release had ended](a-new-origin-key-reports-an-ended-release.md) | new |
+| S3 | [An origin's slow save was called a failed one](a-slow-save-was-called-a-failed-one.md) | new |
 | S3 | [An update failed between the steps of a revocation](an-update-failed-between-the-steps-of-a-revocation.md) | new |
 | S3 | [An update said `saved` and then failed, and `saved` left bytes out](an-update-failed-after-saved.md) | new |
 | S3 | [An update that had finished its game failed, if its URL was slow to fail](an-update-that-had-finished-its-game-failed.md) | new |
@@ -1152,10 +1153,12 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [Another release's stage made a later part fail `--max-disk`](a-leftover-stage-fails-a-later-part.md) | new |
 | S3 | [Asking for the key voided a moved game's ticket](asking-for-the-key-voids-a-moved-games-ticket.md) | new |
 | S3 | [Beside slow players, a deadline was missed with the origin idle](a-pace-leaves-the-origin-idle.md) | new |
+| S3 | [Callers could take all of an origin's descriptors](callers-could-take-all-of-an-origins-descriptors.md) | new |
 | S3 | [Callers that hung up made the service flood the login](callers-that-hung-up-flooded-the-login.md) | new |
 | S3 | [Clocks that were known to have been frozen still counted as witnesses](frozen-clocks-were-taken-for-witnesses.md) | new |
 | S3 | [Commands with two copies of a key take no turns](commands-with-two-copies-of-a-key-take-no-turns.md) | new |
 | S3 | [Counters fall while an update runs](counters-fall-while-an-update-runs.md) | new |
+| S3 | [Each ban sent every seeder the whole list](each-ban-sent-every-seeder-the-whole-list.md) | new |
 | S3 | [Errors still showed a password with a space, or with a mark that divides a URL](odd-passwords-were-still-printed.md) | new |
 | S3 | [Every command from a launcher made a peer forget its uplink's speed](every-command-forgot-the-uplinks-speed.md) | new |
 | S3 | [Exit code 13 called an updated game unchanged](exit-13-says-unchanged-of-an-updated-game.md) | new |
@@ -1202,6 +1205,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [One neighbour could keep a holder from giving proofs to those who collect them](one-neighbour-takes-the-share-for-collectors.md) | new |
 | S3 | [One of the lab's attackers sent bad blocks while the checker counted it as honest](a-lab-attacker-turned-before-its-time.md) | new |
 | S3 | [One release's damaged statement stopped the next release](a-damaged-statement-stopped-the-next-release.md) | new |
+| S3 | [One short pause hid a firewall for half a minute](one-pause-hid-a-firewall.md) | new |
 | S3 | [One stray name broke a bucket's listing](a-stray-name-broke-a-buckets-listing.md) | new |
 | S3 | [Parts changed the game before the disk was weighed](parts-change-the-game-before-the-disk-is-weighed.md) | new |
 | S3 | [Players of an ended channel were told of a fork](an-ended-channel-is-called-a-fork.md) | new |

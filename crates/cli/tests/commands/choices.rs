@@ -175,7 +175,7 @@ fn an_earlier_fetch_makes_way_at_once_if_both_would_pass_the_limit() {
     update(&launch, LIVE, "--fetch-only").expect_success();
     drop(served);
     add(&launch, 4, "--keys r1 --from v1");
-    promote(&launch, 4, "");
+    promote(&launch, 4, "--drop large");
     interrupt(&launch, "--fetch-only --max-disk 90000", "stop");
     let held = crate::folders::tree(&launch.path("game/.patchswarm/download"));
     assert!(held.into_iter().filter_map(|it| it.1).map(|it| it.0.len()).sum::<usize>() < 90_000);

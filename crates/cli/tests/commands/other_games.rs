@@ -55,7 +55,7 @@ fn a_large_update_is_rolled_back_to_the_release_before_it_or_to_a_fix_of_that() 
         publish(&launch, 3, &[("game.exe", 6), ("core.pak", 2)], "--keys r1 --from v1");
         promote(&launch, 2, "");
         assert_gives(&launch, LIVE, "v2");
-        promote(&launch, back, "");
+        promote(&launch, back, "--force");
         assert_gives(&launch, LIVE, &format!("v{back}"));
     }
 }
@@ -159,7 +159,7 @@ fn a_channel_goes_on_to_a_fix_of_the_old_game_after_a_large_update_that_renamed_
         publish(&launch, 3, &[("sky.exe", 3), ("main-1.pak", 2)], "--keys r1 --from v1");
         promote(&launch, 2, "");
         assert_gives(&launch, LIVE, "v2");
-        promote(&launch, 3, "");
+        promote(&launch, 3, "--force");
         assert_gives(&launch, LIVE, "v3");
     }
 }
