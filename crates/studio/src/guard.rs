@@ -18,7 +18,7 @@ pub struct Losses {
 
 /// Compares one release with those that it would replace.
 pub(crate) struct Guard<'a> {
-    /// Reads one of those. `None` if its manifest is lost: promoting another release is how a studio gets past that.
+    /// Reads one of those. `None` leaves it out, as when its manifest is lost: a studio gets past that by promoting another.
     pub(crate) read: &'a dyn Fn(PatchId) -> Result<Option<Release>, Error>,
     pub(crate) release: &'a Release,
     pub(crate) losses: &'a Losses,

@@ -123,7 +123,7 @@ pub enum Mistake {
     FollowsOnlyASealedOne(String),
     #[error(
         "{sealed} is sealed, and was not built on {replaced}, so this key cannot tell what players would lose; \
-         use the key that pushed it"
+         use the key that pushed it or, with no store, put its unlock.key back in its folder"
     )]
     SealedAndUncompared { sealed: String, replaced: String },
     #[error(

@@ -281,11 +281,16 @@ impl<'a> Promoter<'a> {
         state: &ChannelState,
         old: Option<&Channel>,
     ) -> Result<(), Error> {
+        let release = &self.opened(draft, self.release.manifest().clone())?;
+        // A pre-load's key may be in a safe. What its channel had before the pre-load's base is then out of date.
+        let bases = draft.releases().filter(|it| release.is_sealed_and_built_on(it.0));
+        let base_turn = bases.map(|it| it.1.turn).max();
         let read = |patch| {
-            let Some(channel) = old.or(self.source.as_ref()) else { return Ok(None) };
+            let is_out_of_date = draft.release(patch).is_some_and(|it| Some(it.turn) < base_turn);
+            let channel = old.or(self.source.as_ref()).filter(|_| !is_out_of_date);
+            let Some(channel) = channel else { return Ok(None) };
             channel.release_if_there(patch)?.map(|it| self.opened(draft, it.manifest)).transpose()
         };
-        let release = &self.opened(draft, self.release.manifest().clone())?;
         Guard { read: &read, release, losses: &self.options.losses }.check(draft, state, None)
     }
 

@@ -30,12 +30,11 @@ impl Release {
             return Ok(Vec::new());
         }
         let (new, manifest, old) = (self.whole(), old.manifest(), old.whole());
-        if let Some(outline) = self.outline() {
+        if self.outline().is_some() {
             // A revocation may have given the base another id.
             let entry = manifest.ledger().and_then(|it| it.release(manifest.id()));
             let mut ids = entry.into_iter().flat_map(|it| it.predecessors()).chain([manifest.id()]);
-            let was_compared =
-                ids.any(|id| outline.preloads.iter().any(|it| it.from.contains(&Digest(id.0))));
+            let was_compared = ids.any(|id| self.is_sealed_and_built_on(id));
             let (sealed, replaced) = (new.version.clone(), old.version.clone());
             let mistake = Mistake::SealedAndUncompared { sealed, replaced };
             return Ok(Vec::from_iter((!was_compared).then_some(mistake)));
@@ -46,6 +45,12 @@ impl Release {
         mistakes.extend(lost_parts.cloned().map(Mistake::PartLeftOut));
         mistakes.extend(moves_into_parts([old].into_iter(), new));
         Ok(mistakes)
+    }
+
+    /// Whether this release is still sealed, and was compared with that one when it was made.
+    pub fn is_sealed_and_built_on(&self, base: patchswarm_trust::PatchId) -> bool {
+        let mut preloads = self.outline().into_iter().flat_map(|it| &it.preloads);
+        preloads.any(|it| it.from.contains(&Digest(base.0)))
     }
 
     /// How many pieces of the `other` release's files this one has nowhere.
