@@ -4,8 +4,7 @@ use patchswarm_trust::{ChannelState, Draft, PatchId};
 use patchswarm_update::{Mistake, Release};
 
 use crate::Error;
-use crate::named::{is_distrusted, last_given};
-use crate::placing::older_releases;
+use crate::placing::{is_distrusted, last_given, older_releases};
 
 /// What the studio has said of the losses that a promotion may bring.
 #[derive(Clone, Debug, Default)]

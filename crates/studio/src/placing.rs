@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use patchswarm_runtime::files::FileContext;
 use patchswarm_runtime::unix_ms;
-use patchswarm_trust::{ChannelFile, ChannelState, Digest, Draft, PatchId, ReleaseEntry};
+use patchswarm_trust::{ChannelFile, ChannelState, Digest, Draft, Exit, PatchId, ReleaseEntry};
 use patchswarm_update::Release;
 
 use crate::Error;
@@ -111,6 +111,20 @@ pub(crate) fn edit(draft: &mut Draft, channel: &str, edit: impl FnOnce(&mut Chan
 /// The kept releases to which a channel may step back, the last live one first.
 pub(crate) fn older_releases(draft: &Draft, state: &ChannelState) -> impl Iterator<Item = PatchId> {
     state.past.returns().filter(|it| draft.release(*it).is_some())
+}
+
+/// Whether a key that has been revoked has made the release. It may be a thief's, whose patterns nothing must inherit.
+pub(crate) fn is_distrusted(draft: &Draft, patch: PatchId) -> bool {
+    draft.release(patch).is_some_and(|it| draft.keys().revoked.contains(&it.signer))
+}
+
+/// The release that most of a channel's players have, and that of its rollout. Players keep theirs while it names none.
+pub(crate) fn last_given(state: &ChannelState) -> (Option<PatchId>, Option<PatchId>) {
+    let rolled_out = state.past.iter().next().filter(|it| it.1 == Exit::RolledOut);
+    match state.live {
+        Some(live) => (Some(live), state.next),
+        None => (state.past.returns().next(), rolled_out.map(|it| it.0)),
+    }
 }
 
 /// What a release is called in messages.

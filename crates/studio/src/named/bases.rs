@@ -5,12 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use patchswarm_trust::{ChannelState, Draft, Exit, Ledger, PatchId};
+use patchswarm_trust::{ChannelState, Draft, Ledger, PatchId};
 use patchswarm_update::{Mistake, Release};
 
 use super::{NamedStore, channel_name, find_release};
 use crate::Error;
-use crate::placing::version_of;
+use crate::placing::{is_distrusted, version_of};
 
 /// The players' channel. No ledger can show which that is: a beta that is ahead of the players has the same history as
 /// the players' channel has beside an old beta.
@@ -92,11 +92,6 @@ pub(super) fn players_release(draft: &Draft, file: &str) -> Option<PatchId> {
     others.pop_first().filter(|_| others.is_empty())
 }
 
-/// Whether a key that has been revoked has made the release. It may be a thief's, whose patterns nothing must inherit.
-pub(crate) fn is_distrusted(draft: &Draft, patch: PatchId) -> bool {
-    draft.release(patch).is_some_and(|it| draft.keys().revoked.contains(&it.signer))
-}
-
 /// The release of `live`, or else those of all channels.
 fn maybe_the_players(draft: &Draft) -> BTreeSet<PatchId> {
     let lives = match draft.channel(PLAYERS).and_then(|it| it.live) {
@@ -104,15 +99,6 @@ fn maybe_the_players(draft: &Draft) -> BTreeSet<PatchId> {
         None => draft.channels().filter_map(|(_, it)| it.live).collect(),
     };
     lives.into_iter().filter(|it| !is_distrusted(draft, *it)).collect()
-}
-
-/// The release that most of a channel's players have, and that of its rollout. Players keep theirs while it names none.
-pub(crate) fn last_given(state: &ChannelState) -> (Option<PatchId>, Option<PatchId>) {
-    let rolled_out = state.past.iter().next().filter(|it| it.1 == Exit::RolledOut);
-    match state.live {
-        Some(live) => (Some(live), state.next),
-        None => (state.past.returns().next(), rolled_out.map(|it| it.0)),
-    }
 }
 
 /// After a fork or a revocation, a channel's players have what it named before.

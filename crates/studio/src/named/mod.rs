@@ -26,7 +26,6 @@ mod ways_back;
 use patchswarm_trust::{ChannelFile, KeptRelease, PatchId};
 
 pub use self::bases::BaseChoice;
-pub(crate) use self::bases::{is_distrusted, last_given};
 pub use self::end::end_channel;
 pub(crate) use self::init::repair;
 pub use self::init::{Init, Initialised, init};

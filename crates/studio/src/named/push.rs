@@ -351,7 +351,8 @@ impl Job<'_> {
         let base = recipe.base.as_ref().map(|it| it.release.manifest().id());
         // A disputed channel's last release is its usual base. An ended one's is not, and `prune` may have dropped it.
         let state = ledger.channel(&self.file).filter(|it| !it.is_disputed());
-        let own = state.and_then(|it| bases::last_given(it).0).filter(|it| Some(*it) != base);
+        let own =
+            state.and_then(|it| crate::placing::last_given(it).0).filter(|it| Some(*it) != base);
         let own = own.filter(|it| base.is_none() || ledger.release(*it).is_some());
         let known = Draft::after(ledger, ledger.change());
         let other = bases::players_release(&known, &self.file);
@@ -366,7 +367,7 @@ impl Job<'_> {
             }
             Err(error) => return Err(error),
             Ok(earlier) if own.is_none() && earlier.is_secret() => {}
-            Ok(earlier) if bases::is_distrusted(&known, patch) => {
+            Ok(earlier) if crate::placing::is_distrusted(&known, patch) => {
                 let is_lost =
                     base.is_none() && recipe.keep.is_empty() && !earlier.index().kept.is_empty();
                 let mistake = || Mistake::LastReleaseUnknown("its key has been revoked".into());

@@ -10,10 +10,9 @@ use patchswarm_trust::{
 };
 use serde::Serialize;
 
-use super::bases::is_distrusted;
 use super::{NamedError, NamedStore, channel_file, channel_name, find_release, room, ways_back};
 use crate::change::{Delivery, Heard, Request, change};
-use crate::placing::{self, version_of};
+use crate::placing::{self, is_distrusted, version_of};
 use crate::telling::{Act, Announcement};
 use crate::{Error, roster};
 

@@ -6,10 +6,10 @@
 use patchswarm_runtime::unix_ms;
 use patchswarm_trust::{ChangeId, Draft, OpenPush, PatchId};
 
-use super::bases::{BaseChoice, Bases, is_distrusted};
+use super::bases::{BaseChoice, Bases};
 use super::{NamedError, channel_name};
 use crate::Error;
-use crate::placing::version_of;
+use crate::placing::{is_distrusted, version_of};
 
 /// One run of a push that has entered itself in the ledger.
 pub(super) struct Entered {
