@@ -26,7 +26,6 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 - [A restarted origin is noticed only after one and a half intervals](a-restarted-origin-is-noticed-late.md) (S2, open; found as new). If the only origin is far away and restarts with an empty state folder just after a key, a polluter can stay in for about 2.3 key intervals.
 - [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) (S2, partly mended; found as new). To have a polluter expelled, a player must reach a peer that holds that part of the patch. It seldom can if the path leads through over a hundred other players, or if it gets no keys and more than eight of them have neighbours that falsely claim to hold it. The expulsion then waits until a holder is nearer. The bad blocks are never passed on.
 - [Peers that hold no release in common cannot link, so news between them is late](peers-with-no-common-release-stay-apart.md) (S2, open; found as new). Such peers trade no stamps or proofs until one of them has read its channel.
-- [Players that lose every region's seeders hear of a polluter late](players-that-lose-every-region-hear-of-a-polluter-late.md) (S2, open; found as new). If all seeders of a long list fail at once, players that have no other neighbour can take 2.3 key intervals to shut a polluter out, though the origins are up. That is worse than in 8d381e4a.
 - [The only bridge across a cut died before its link had opened](a-bridge-dies-before-its-link-opens.md) (S2, partly mended; found as new). If the network is split, and the only peer that knows both sides dies within a few round trips of being called, the sides may never learn of each other. They then hear of each other's culprits late.
 - [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) (S2, no fix is possible; found as C2, C3, B42). A player that can reach no origin and nobody honest who has that part of the patch cannot tell a bad block from a good one, so the two key intervals run only from when it can.
 - [A pause in a handshake puts off the next dial to an origin](a-pause-in-a-handshake-puts-off-the-next-dial.md) (S3, open; found as new). A peer that is paused in the middle of a call to an origin can wait up to 6.2 s after it wakes before it calls again. With a key interval of about 3 s or less, that can make an expulsion late.
@@ -35,10 +34,11 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 
 - [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) (S2, open; found as B99). Expulsion is late if so many polluters are convicted at once that their keys fill a player's downlink for about a key interval. At 3.75 Mbit/s and an interval of 4 s, 48,000 were just in time.
 - [On a machine with no processor time to spare, a newcomer learns of old culprits late](newcomers-start-late-on-a-full-machine.md) (S2, no fix is possible; found as R1, R2, H5). A player that gets almost no processor time as it starts can take more than two key intervals to learn of earlier culprits. On full cores, two that woke from a long pause took up to 2.35 intervals, and two of 25,000 that had been restarted took up to 2.8, for a cause that is not proved.
-- [Players that are short of processor time collect proofs at full speed](starved-players-collect-proofs-at-full-speed.md) (S2, partly mended; found as B16, B87). While most players lack processor time, expulsions and proofs are late by many key intervals. With [more time for each peer](../fifty-thousand-on-a-slower-clock.md), 50,000 real players did not collapse.
+- [Players that are short of processor time collect proofs at full speed](starved-players-collect-proofs-at-full-speed.md) (S2, partly mended; found as B16, B87). While most players lack processor time, expulsions and proofs are late by many key intervals. With [more time for each peer](../fifty-thousand-on-a-slower-clock.md), 50,000 real players did not collapse. An overloaded peer now [sheds load](../overload-costs-only-time.md), but origins that share a full machine with their players still expel late.
 - [Some faults of real runs were seen once, and not traced](some-faults-of-real-runs-never-came-again.md) (S2, open; found as B89, B97, B98, B104, B110). In a few runs of real processes, mostly on crowded machines, an expulsion or a proof came up to four key intervals late, and one test hung. None of those has been repeated or traced.
 - [Some stress launches miss a deadline, for causes that have not been traced](some-late-launches-are-untraced.md) (S2, open; found as B17, B93, B95, B100, B101). Of [10,000 of the simulator's harshest random launches](../ten-thousand-launches.md), 19 were late with an expulsion or a proof, at times by several key intervals. Most are sorted by cause, but few are traced, and in one of them some players never finished. With a long list of seeders it is 4 of 120. No bad block passed in those launches, and no honest peer was expelled.
-- [When a region's servers fail, its players mob some of the others](a-regions-players-mob-the-surviving-seeders.md) (S2, partly mended; found as B20, B88). After half of a large launch's servers had failed at once, expulsion took up to four key intervals. The known causes are mended, and a twin of 1,000 players shows no mob. With those rules, [50,000 real players](../fifty-thousand-on-a-slower-clock.md) still expelled one forger after 2.2 intervals, and some were later with others. A small simulated launch survives the failure, and is late only once its surviving servers are also short of processor time.
+- [When a region's servers fail, its players mob some of the others](a-regions-players-mob-the-surviving-seeders.md) (S2, partly mended; found as B20, B88). After half of a large launch's servers had failed at once, expulsion took up to four key intervals. The known causes are mended, and a twin of 1,000 players shows no mob. With those rules, [50,000 real players](../fifty-thousand-on-a-slower-clock.md) still expelled one forger after 2.2 intervals, and some were later with others. A small simulated launch survives the failure, and is late only once its surviving servers are also short of processor time. In `studio-5k`, one of 5,000 players expelled one forger after 2.1 intervals. The only witness had an uplink of 0.2 Mbit/s, in the region whose servers had failed 8 s before. Its check failed after 4.8 s, and its proof took 3.8 s for the first hop and 0.3 s for the others to an origin. With a budget for dials, a second run was alike, but later: 2.3 intervals, for 4,384 peers. Its only witness was such a player too. That had the key at 40.4 s and checked the block at 44.3, presumably for lack of its tags, and its accusation took 3.4 s for the first hop. It made only five links in those ten seconds, so a mob of its own dials is not the cause. Its downlink was nearly idle while it waited, and it went on uploading blocks. So its requests probably waited in its own uplink, which a record does not show.
+- [A crowd that is short of processor time wastes most of its work](a-starved-crowd-wastes-its-work.md) (S3, partly mended; found as new). On one core, 220 players receive only two thirds of what 100 do, since each has a fixed cost.
 - [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) (S3, partly mended; found as new). An origin begins a new log of culprits each time that it starts. If one patch has over 1,024 logs with a culprit in each, a newcomer copies only 1,024 of them on its first links, and up to as many more on each later one. The limit bounds what a neighbour can make it hold by inventing logs.
 
 ## Forgers that go free
@@ -59,7 +59,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 
 ## Slow downloads
 
-- [A player that has lost every link can fill a thin uplink with its own dials](an-isolated-players-dials-fill-its-uplink.md) (S2, open; found as new). A player with an uplink of about 0.2 Mbit/s that loses every link in a large launch may not link again. It then neither finishes nor hears of new culprits.
+- [A player that has lost every link can fill a thin uplink with its own dials](an-isolated-players-dials-fill-its-uplink.md) (S2, partly mended; found as new). A player with an uplink of about 0.2 Mbit/s that loses every link in a large launch may need 20 s to link again, and hears of no culprit meanwhile. The cause was inferred, and the fix has not met the real case. It has no expected failure, since no small launch repeats it.
 - [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) (S2, partly mended; found as new). Under the least `--down-mbit`, 0.032, blocks take under a quarter of the limit beside a crowd, and a player may get none for minutes. With a key interval of 500 ms it may get none even from a lone origin.
 - [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) (S2, open; found as K19f). After the only origin of a large patch starts, some blocks cannot be checked by the MAC, and are not passed on meanwhile. That lasts for one read of the patch at best: for 40 GB, from ten seconds to four minutes on a small, busy machine. For 150 GB it was four minutes on eight busy hyperthreads.
 - [Players cancel a busy origin's blocks, and its first copy takes several times as long](players-cancel-a-busy-origins-first-copy.md) (S2, open; found as new). While one slow origin has the only copy and dozens of players ask it, they can wait over three times as long as one copy needs. No real run was followed to its end.
@@ -96,14 +96,13 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 
 ## Servers
 
-- [Seeders that starve their origin of processor time keep it starved](seeders-that-starve-their-origin-keep-it-starved.md) (S2, open; found as new). If hundreds of seeders start at once on the few cores that the origin also uses, their calls to each other keep those cores full, and keys stop until the origin gets a core of its own.
+- [Seeders that starve their origin of processor time keep it starved](seeders-that-starve-their-origin-keep-it-starved.md) (S2, partly mended; found as new). If 200 seeders start at once on the six cores that the origin also uses, the last of them need half a minute to enrol and get keys. It has no expected failure, since it shows only with hundreds of real processes.
 - [A full store cannot be pruned](a-full-store-cannot-be-pruned.md) (S3, open; found as new). `prune` exits with 8 on a store whose disk is full, so a little room must first be made some other way.
-- [A list of seeders does not spare a lone origin](a-list-of-seeders-does-not-spare-a-lone-origin.md) (S3, open; found as new). If a game has only one origin, every player calls it at the start, however many seeders are listed.
 - [A new seeder of an open game is slowed](a-new-seeder-of-an-open-game-is-slowed.md) (S3, open; found as new). In a game with `--open`, a new seeder gets only 10 Mbit/s from the other servers once it has fetched 1.2 releases.
 - [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) (S3, partly mended; found as new). A seeder that calls the origins by a private address is relayed if it is the one that dials a player, or if its public address is a cloud's mapping and no signed list names it.
 - [A seeder with `--also` cuts its own link to an origin that follows a channel](an-also-seeder-cuts-its-own-link-to-a-following-origin.md) (S3, open; found as new). A seeder that serves two releases by `--also` keeps losing its link to an origin that serves them by `--follow`.
 - [An origin with only TCP open repairs its copy at 2 Mbit/s](an-origin-with-only-tcp-open-repairs-at-2-mbit.md) (S3, open; found as new). An origin whose port is open only for TCP fetches a lost copy from a seeder no faster than `--relay-mbit`, which is 2 by default.
-- [One outage of the origins links every seeder to every other for good](one-outage-links-every-seeder-to-every-other.md) (S3, open; found as new). After an outage of all origins, seeders keep the links that they made to each other, and so have fewer places for players until they restart.
+- [One outage of the origins links every seeder to every other for good](one-outage-links-every-seeder-to-every-other.md) (S3, partly mended; found as new). A fleet of 8,000 still had a median of 16 links a minute after an outage, where it had 6 before. Two causes of that have been mended since, and no run of that size has confirmed it. It has no expected failure, since one seeder alone sheds all its links in time.
 
 ## Withdrawals and stolen keys
 
@@ -574,6 +573,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [A finished pre-load asked no origin before `fetched`](a-pre-load-asks-no-origin-before-fetched.md) | new |
 | S2 | [A fix cannot be fetched after a rollback](a-fix-after-a-rollback-cannot-be-fetched.md) | new |
 | S2 | [A fix of the old game is refused as another game](a-fix-of-the-old-game-is-refused.md) | new |
+| S2 | [A fleet kept its service's line full](a-fleet-kept-its-services-line-full.md) | new |
 | S2 | [A folder did not finish from a mirror that limits connections](a-folder-passed-a-mirrors-connection-limit.md) | new |
 | S2 | [A folder of small files did not finish from a mirror that failed now and then](small-files-did-not-come-from-a-mirror.md) | new |
 | S2 | [A folder on another disk, or a link on exFAT, left the game half updated on every run](commit-that-could-never-end.md) | F13 |
@@ -825,6 +825,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S2 | [Only a run for the same release found out that an update had changed nothing](only-the-same-release-took-a-record-back.md) | new |
 | S2 | [Players dropped every block of an unsure origin](players-dropped-an-unsure-sources-blocks.md) | new |
 | S2 | [Players on a site whose border dropped only QUIC never tried a seeder by TCP](a-site-that-drops-quic-never-tried-a-seeder.md) | new |
+| S2 | [Players that lose every region's seeders hear of a polluter late](players-that-lose-every-region-hear-of-a-polluter-late.md) | new |
 | S2 | [Players who could reach each other by UDP, but not the origin, never tried TCP](one-udp-link-kept-a-player-from-tcp.md) | new |
 | S2 | [Playing during the download made a rewrite in place depend on the network](playing-during-the-download-stranded-a-rewrite.md) | new |
 | S2 | [Pre-loaded parts that lacked room blocked the live game](a-pre-loaded-part-that-does-not-fit-blocks-the-live-game.md) | new |
@@ -977,6 +978,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A lingering `get` kept a game from locking its own file](a-lingering-get-kept-the-game-from-its-file.md) | new |
 | S3 | [A lingering update stuck to a release that did not fit](a-lingering-update-stuck-to-a-release-that-did-not-fit.md) | new |
 | S3 | [A link that had moved to TCP kept a player from calling seeders by TCP](a-link-on-tcp-passed-for-working-udp.md) | new |
+| S3 | [A list of seeders does not spare a lone origin](a-list-of-seeders-does-not-spare-a-lone-origin.md) | new |
 | S3 | [A login key with padding was dropped with no warning](a-padded-login-key-was-dropped.md) | new |
 | S3 | [A lost reply made the bill count twice](a-lost-reply-counted-twice.md) | new |
 | S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new |
@@ -985,7 +987,6 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A move that stops at a retired origin says that nothing was written](a-move-stops-half-way-at-a-retired-origin.md) | new |
 | S3 | [A moved origin keeps its old address in a push that overlaps](a-moved-origin-keeps-its-address-in-a-push-that-overlaps.md) | new |
 | S3 | [A neighbour that flooded a link with packets of no frame could come straight back](a-frameless-flood-was-not-banned.md) | K19c |
-| S3 | [A new fleet slowed the server at which it enrolled](a-new-fleet-slowed-its-first-server.md) | new |
 | S3 | [A new login key was refused for good](a-new-login-key-was-refused-for-good.md) | new |
 | S3 | [A new outside port silenced neighbours behind NATs](a-new-outside-port-silences-neighbours.md) | new |
 | S3 | [A new seeder never serves an earlier release](a-new-seeder-never-serves-an-earlier-release.md) | new |
@@ -1018,6 +1019,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A proxy of an unknown kind was silently gone past](an-unknown-proxy-was-gone-past.md) | new |
 | S3 | [A proxy that appended the caller's port hid every caller](a-proxys-port-hid-every-caller.md) | new |
 | S3 | [A public player whose UDP was blocked later took a minute to try TCP](udp-lost-later-went-unnoticed.md) | H7 |
+| S3 | [A push gave up on an origin that was only opening its port anew](a-push-gave-up-on-an-origin-that-was-opening-its-port.md) | new |
 | S3 | [A queue that drops starved the household](a-queue-that-drops-starved-the-household.md) | new |
 | S3 | [A read error let an origin delete a served release](a-read-error-let-an-origin-delete-a-release.md) | new |
 | S3 | [A read-only backup makes `withdraw` and `amend` fail](a-read-only-backup-fails-withdraw-and-amend.md) | new |
@@ -1058,6 +1060,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A seeder's key lay in the public folder if the manifest did not](a-seeders-key-lay-beside-the-payloads.md) | new |
 | S3 | [A seeder's sweep of its list called itself](a-seeders-sweep-calls-itself.md) | new |
 | S3 | [A server in a container sent three times the bytes, and called itself healthy](a-server-does-not-know-how-it-is-reached.md) | new |
+| S3 | [A server kept too much of the releases that it had dropped](a-server-kept-too-much-of-dropped-releases.md) | new |
 | S3 | [A server never read its renewed credentials](a-server-never-read-its-renewed-credentials.md) | new |
 | S3 | [A server that redirects queries away served nothing](a-server-that-strips-queries-serves-nothing.md) | new |
 | S3 | [A server's later releases were told of a refusal that had ended](a-later-release-was-told-of-an-old-refusal.md) | new |
@@ -1069,6 +1072,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [A stale channel is passed over, and not refused](a-stale-channel-is-passed-over-and-not-refused.md) | new |
 | S3 | [A stampede for tickets shut out the operator, and made players give up](a-stampede-for-tickets-shut-out-the-operator.md) | new |
 | S3 | [A standard input that did not block was taken for a stop](an-input-that-did-not-block-was-a-stop.md) | new |
+| S3 | [A starved neighbour drew repeats of most messages](a-starved-neighbour-drew-repeats-of-most-messages.md) | new |
 | S3 | [A stash that passed the limit on a file left the game without its paks](a-stash-that-could-not-be-made-kept-the-paks.md) | new |
 | S3 | [A state folder knows only its last download](a-state-folder-knows-only-its-last-download.md) | new |
 | S3 | [A stopped peer's lock lived on in a child of the launcher](a-lock-outlived-its-peer.md) | C4 |
@@ -1159,6 +1163,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [Commands with two copies of a key take no turns](commands-with-two-copies-of-a-key-take-no-turns.md) | new |
 | S3 | [Counters fall while an update runs](counters-fall-while-an-update-runs.md) | new |
 | S3 | [Each ban sent every seeder the whole list](each-ban-sent-every-seeder-the-whole-list.md) | new |
+| S3 | [Each new seeder cost a pass over the fleet](each-new-seeder-cost-a-pass-over-the-fleet.md) | new |
 | S3 | [Errors still showed a password with a space, or with a mark that divides a URL](odd-passwords-were-still-printed.md) | new |
 | S3 | [Every command from a launcher made a peer forget its uplink's speed](every-command-forgot-the-uplinks-speed.md) | new |
 | S3 | [Exit code 13 called an updated game unchanged](exit-13-says-unchanged-of-an-updated-game.md) | new |
@@ -1222,6 +1227,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [Rot was weighed only after the download](rot-is-weighed-only-after-the-download.md) | B114 |
 | S3 | [Servers that were cut off from their seeders emptied the list](servers-that-were-cut-off-emptied-the-list.md) | new |
 | S3 | [Signals were not counted against `--up-mbit`](signals-pass-the-limit-on-what-is-sent.md) | new |
+| S3 | [Sound seeders left the list after an outage](sound-seeders-left-the-list-after-an-outage.md) | new |
 | S3 | [Sparing far players left their work to the seeders](sparing-far-players-left-the-work-to-seeders.md) | new |
 | S3 | [Stalled handshakes from one address kept every other caller out](stalled-handshakes-took-every-place.md) | T12 |
 | S3 | [Strangers filled an origin's register of players behind NATs](strangers-filled-the-register.md) | T11 |
