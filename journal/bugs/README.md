@@ -9,6 +9,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 
 - [A full uplink began no handshake](a-full-slow-uplink-begins-no-handshake.md) (S2, partly mended; found as B9). While control messages keep a player's uplink full, as can happen at 0.2 Mbit/s, it answers no calls and dials only once in seven seconds. If its neighbours then bring no word of a polluter, it may expel that late.
 - [A slow bridge sent everyone every proof](a-bridge-sent-everyone-every-proof.md) (S2, partly mended; found as new). If the proofs against a dozen polluters must all cross one player with under 1 Mbit/s, their copies can still make an expulsion late by a quarter of a key interval.
+- [A witness with no key, among attackers, is late to find a bad block](a-keyless-witness-among-attackers-is-late.md) (S2, open; found as new). If the key interval is well under a second, a witness that has no key and mostly hostile neighbours can have a forger expelled after a little over two intervals.
 - [Answers to audits waited behind the tag pages that they stand in for](reviews-waited-behind-tag-pages.md) (S2, partly mended; found as B94). If the only origin has about 1 Mbit/s for twenty players, and the key interval is about a second, its tag pages come late. Some polluters are then expelled after up to 2.3 key intervals.
 - [Evidence is late across a chain of players that has only just formed](a-cold-chain-of-players-expels-late.md) (S2, open; found as new). If the key interval is well under a second, and the only path to an origin leads through slow peers that have only just linked, an expulsion can take three or four intervals.
 - [Liars keep a slow go-between too busy to pass a proof on](liars-keep-a-go-between-from-passing-a-proof.md) (S2, open; found as new). A proof can take over two key intervals to fetch if it must pass through one slow peer, and attackers who claim to hold the patch keep that peer busy. Giving accusations a fixed share of its line did not help.
