@@ -124,6 +124,7 @@ Older entries use some words that [the glossary](../docs/spec/README.md#glossary
 - [20,000 players, and a launch at its real proportions](twenty-thousand.md)
 - [The stampede again, and 50,000 real peers](fifty-thousand.md)
 - [2,500 and 50,000 real players on a slower clock](fifty-thousand-on-a-slower-clock.md)
+- [Overload and fixed costs, by turns with 8d381e4a](overload-and-idle-by-turns.md)
 - [8,000 real seeders](eight-thousand-seeders.md)
 - [50,000 players on the studio's path](the-studios-path-at-scale.md)
 - [A restarted seeder's proofs](a-restarted-seeders-proofs.md)

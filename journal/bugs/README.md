@@ -41,6 +41,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 - [When a region's servers fail, its players mob some of the others](a-regions-players-mob-the-surviving-seeders.md) (S2, partly mended; found as B20, B88). After half of a large launch's servers had failed at once, expulsion took up to four key intervals. The known causes are mended, and a twin of 1,000 players shows no mob. With those rules, [50,000 real players](../fifty-thousand-on-a-slower-clock.md) still expelled one forger after 2.2 intervals, and some were later with others. A small simulated launch survives the failure, and is late only once its surviving servers are also short of processor time. In `studio-5k`, one of 5,000 players expelled one forger after 2.1 intervals. The only witness had an uplink of 0.2 Mbit/s, in the region whose servers had failed 8 s before. Its check failed after 4.8 s, and its proof took 3.8 s for the first hop and 0.3 s for the others to an origin. With a budget for dials, a second run was alike, but later: 2.3 intervals, for 4,384 peers. Its only witness was such a player too. That had the key at 40.4 s and checked the block at 44.3, presumably for lack of its tags, and its accusation took 3.4 s for the first hop. It made only five links in those ten seconds, so a mob of its own dials is not the cause. Its downlink was nearly idle while it waited, and it went on uploading blocks. So its requests probably waited in its own uplink, which a record does not show.
 - [A crowd that is short of processor time wastes most of its work](a-starved-crowd-wastes-its-work.md) (S3, partly mended; found as new). On one core, 220 players receive only two thirds of what 100 do, since each has a fixed cost.
 - [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) (S3, partly mended; found as new). An origin begins a new log of culprits each time that it starts. If one patch has over 1,024 logs with a culprit in each, a newcomer copies only 1,024 of them on its first links, and up to as many more on each later one. The limit bounds what a neighbour can make it hold by inventing logs.
+- [Some of 50,000 players wait long for a ticket, and so expel late](some-of-fifty-thousand-wait-long-for-a-ticket.md) (S3, open; found as new). In a launch of 50,000, about one player in 230 waits 10 to 23 s for its ticket, and hears of no forger until then. It has no expected failure, since no launch that fits one machine has shown it.
 
 ## Forgers that go free
 
@@ -97,7 +98,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 
 ## Servers
 
-- [Seeders that starve their origin of processor time keep it starved](seeders-that-starve-their-origin-keep-it-starved.md) (S2, partly mended; found as new). If 200 seeders start at once on the six cores that the origin also uses, the last of them need half a minute to enrol and get keys. It has no expected failure, since it shows only with hundreds of real processes.
+- [Seeders that starve their origin of processor time keep it starved](seeders-that-starve-their-origin-keep-it-starved.md) (S2, partly mended; found as new). If 200 seeders start at once on the six cores that the origin also uses, and those are slow, they can still keep it too busy to send keys. It has no expected failure, since it shows only with hundreds of real processes.
 - [A full store cannot be pruned](a-full-store-cannot-be-pruned.md) (S3, open; found as new). `prune` exits with 8 on a store whose disk is full, so a little room must first be made some other way.
 - [A new seeder of an open game is slowed](a-new-seeder-of-an-open-game-is-slowed.md) (S3, open; found as new). In a game with `--open`, a new seeder gets only 10 Mbit/s from the other servers once it has fetched 1.2 releases.
 - [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) (S3, partly mended; found as new). A seeder that calls the origins by a private address is relayed if it is the one that dials a player, or if its public address is a cloud's mapping and no signed list names it.
