@@ -13,30 +13,30 @@ The smallest fleet of machines that can has 40 of 8 cores, with 200 seeders each
 
 Each was run once, with a game of 2 MiB, a hotfix of 1 MiB, keys every 5 s and no limits. Times are the seconds until half, 90% and all of the seeders had done so.
 
-| | 8d381e4a | 3fd62c2b | f5a8499e |
-| --- | --- | --- | --- |
-| had joined | 1.2, 2.3, 2.7 | 1.3, 2.8, 3.5 | 1.0, 1.4, 1.5 |
-| had fresh keys | 22, 28, 34 | 16, 21, 28 | 19, 24, 27 |
-| had the release | 24, 33, 43 | 16, 23, 38 | 20, 25, 43 |
-| were listed | 34, 47, 69 | 26, 40, 53 | 27, 34, 49 |
-| had fresh keys after the origins' return | 3.5, 5.6, 56 | 1.6, 2.1, 3.9 | 1.9, 2.4, 3.9 |
-| had noted the ban | it keeps no note | 5.7, 12, 16 | 42, and only 6,601 |
-| served the hotfix | 49, 59, 76 | 12, 19, 26 | only 2,860 |
-| median links: before the outage, at its end, a minute later | 39, 165, 169 | 6, 20, 16 | 6, 20, 19 |
-| most links opened a second in the outage | 22,123 | 7,492 | 7,827 |
-| the fewest listed after the return | 5,530 | 7,447 | 4,857 |
-| the seeders' cores: at rest, and in the outage | 119, 215 | 64, 90 | 71, 89 |
-| processor time of the seeders and of the origins, s | 64,400, 647 | 35,410, 475 | 40,234, 677 |
-| the seeders' private memory, GiB | 168 | 128 | 108 |
-| sent by the origins and by the CDN, GB | 0.9, 17.5 | 0.6, 19.7 | 0.6, 13.7 |
-| a median machine: busy, stolen | 75%, 6% | 42%, 3% | 48%, 5% |
-| the median wait of a player that began 10 s before the return, s | 58 | 41 | 39 |
-| right players, of 121 | 121 | 121 | 90 |
-| crashes | 0 | 0 | 0 |
+| | 8d381e4a | 3fd62c2b | f5a8499e | 7cdd9aa4 |
+| --- | --- | --- | --- | --- |
+| had joined | 1.2, 2.3, 2.7 | 1.3, 2.8, 3.5 | 1.0, 1.4, 1.5 | 1.2, 1.7, 2.0 |
+| had fresh keys | 22, 28, 34 | 16, 21, 28 | 19, 24, 27 | 16, 21, 27 |
+| had the release | 24, 33, 43 | 16, 23, 38 | 20, 25, 43 | 16, 21, 31 |
+| were listed | 34, 47, 69 | 26, 40, 53 | 27, 34, 49 | 32, 44, 65 |
+| had fresh keys after the origins' return | 3.5, 5.6, 56 | 1.6, 2.1, 3.9 | 1.9, 2.4, 3.9 | 1.2, 1.6, 3.3 |
+| had noted the ban | it keeps no note | 5.7, 12, 16 | 42, and only 6,601 | 9.6, 14, 17 |
+| served the hotfix | 49, 59, 76 | 12, 19, 26 | only 2,860 | 11, 19, 36 |
+| median links: before the outage, at its end, a minute later | 39, 165, 169 | 6, 20, 16 | 6, 20, 19 | 6, 18, 6 |
+| most links opened a second in the outage | 22,123 | 7,492 | 7,827 | 7,819 |
+| the fewest listed after the return | 5,530 | 7,447 | 4,857 | 8,000 |
+| the seeders' cores: at rest, and in the outage | 119, 215 | 64, 90 | 71, 89 | 33, 70 |
+| processor time of the seeders and of the origins, s | 64,400, 647 | 35,410, 475 | 40,234, 677 | 21,306, 316 |
+| the seeders' private memory, GiB | 168 | 128 | 108 | 119 |
+| sent by the origins and by the CDN, GB | 0.9, 17.5 | 0.6, 19.7 | 0.6, 13.7 | 0.6, 15.9 |
+| a median machine: busy, stolen | 75%, 6% | 42%, 3% | 48%, 5% | 26%, 7% |
+| the median wait of a player that began 10 s before the return, s | 58 | 41 | 39 | 19 |
+| right players, of 121 | 121 | 121 | 90 | 121 |
+| crashes | 0 | 0 | 0 | 0 |
 
-3fd62c2b has the budget for dials, and servers that sleep. f5a8499e also has the first changes to the service, below.
+3fd62c2b has the budget for dials, and servers that sleep. f5a8499e also has the first changes to the service, below. 7cdd9aa4 has their mends and the whole rule for links, and ran an hour later on other machines of the same kind.
 
-**The second run held, and the third did not.** Keys never failed in it, but [the service's line stayed full](bugs/a-fleet-kept-its-services-line-full.md) from the return to the end.
+**The second and the last run held, and the third did not.** Keys never failed in that one, but [the service's line stayed full](bugs/a-fleet-kept-its-services-line-full.md) from the return to the end.
 
 **Why the last were last.** They waited for the studio's machine, which had the origins, the service and the store behind the CDN's edges, and a tunnel for a line. Its cores were never full, but calls to it and from it timed out. The last seeders spent 25 s between enrolling and starting, with 0.2 s of processor time, and their logs name fetches that stalled. The line's bytes and losses were not recorded, so that it was full is an inference.
 

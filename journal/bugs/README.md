@@ -104,7 +104,6 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 - [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) (S3, partly mended; found as new). A seeder that calls the origins by a private address is relayed if it is the one that dials a player, or if its public address is a cloud's mapping and no signed list names it.
 - [A seeder with `--also` cuts its own link to an origin that follows a channel](an-also-seeder-cuts-its-own-link-to-a-following-origin.md) (S3, open; found as new). A seeder that serves two releases by `--also` keeps losing its link to an origin that serves them by `--follow`.
 - [An origin with only TCP open repairs its copy at 2 Mbit/s](an-origin-with-only-tcp-open-repairs-at-2-mbit.md) (S3, open; found as new). An origin whose port is open only for TCP fetches a lost copy from a seeder no faster than `--relay-mbit`, which is 2 by default.
-- [One outage of the origins links every seeder to every other for good](one-outage-links-every-seeder-to-every-other.md) (S3, partly mended; found as new). A fleet of 8,000 still had a median of 16 links a minute after an outage, where it had 6 before. Two causes of that have been mended since, and no run of that size has confirmed it. It has no expected failure, since one seeder alone sheds all its links in time.
 
 ## Withdrawals and stolen keys
 
@@ -1211,6 +1210,7 @@ those that the independent reviews gave them. Open bugs come first, in the famil
 | S3 | [One lookup that hangs hides name servers that work](one-hung-lookup-hides-working-name-servers.md) | new |
 | S3 | [One neighbour could keep a holder from giving proofs to those who collect them](one-neighbour-takes-the-share-for-collectors.md) | new |
 | S3 | [One of the lab's attackers sent bad blocks while the checker counted it as honest](a-lab-attacker-turned-before-its-time.md) | new |
+| S3 | [One outage of the origins links every seeder to every other for good](one-outage-links-every-seeder-to-every-other.md) | new |
 | S3 | [One release's damaged statement stopped the next release](a-damaged-statement-stopped-the-next-release.md) | new |
 | S3 | [One short pause hid a firewall for half a minute](one-pause-hid-a-firewall.md) | new |
 | S3 | [One stray name broke a bucket's listing](a-stray-name-broke-a-buckets-listing.md) | new |

@@ -1,8 +1,6 @@
 # One outage of the origins links every seeder to every other for good
 
-Found as new. Severity S3. Partly mended.
-
-**Family.** Servers.
+Found as new. Severity S3. Mended.
 
 **Found by.** The independent test of the system at its limits.
 
@@ -19,4 +17,4 @@ Found as new. Severity S3. Partly mended.
 
 **Cost.** A seeder with no origin tries fewer of its contacts.
 
-**Still open.** A fleet of 8,000 still had a median of 16 links a minute after an outage, where it had 6 before. Two causes of that have been mended since, and no run of that size has confirmed it. It has no expected failure, since one seeder alone sheds all its links in time.
+**Independent check.** 100 seeders had 10 or 11 links before an outage, and 12 or 13 forty seconds after it, in [three runs](../overload-and-idle-by-turns.md). [A fleet of 8,000](../eight-thousand-seeders.md) had a median of 6 before, and 6 a minute after.

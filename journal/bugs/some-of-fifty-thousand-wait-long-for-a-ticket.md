@@ -10,7 +10,7 @@ Found as new. Severity S3. Open.
 
 **How it showed.** 207 players ran for over 10 s before their node began, and the longest wait for a ticket was 22.8 s. 183 of them count as late for the forgers that were expelled meanwhile. The two that we read had no link in that time, and the longest of a tenth's waits was 4.6 s.
 
-**Cause.** Not traced. Most came in the first stampede, or as one region's servers failed. One machine had all origins and the CDN. Its cores were not full for long, but its host took up to 28% of them.
+**Cause.** Not traced. They came in the busiest part of the launch, before and after one region's servers failed. One machine had all origins and the CDN. Its cores were not full for long, but its host took up to 28% of them.
 
 **Fix.** None yet.
 
